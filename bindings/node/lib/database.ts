@@ -149,6 +149,19 @@ export class Database {
     return { body, position, cursor };
   }
 
+  /** The number of rows that `scan` would read. No row leaves the node. */
+  async count(table: string, options: types.ScanOptions = {}): Promise<number> {
+    return executeCall(this.#native, { count: [table, wire.encodeScan(options)] });
+  }
+
+  /** Divides a scan into at most `parts` of about equal size. Each is `options` with its own `start` and `end`. */
+  async splitRanges(table: string, parts: number, options: types.ScanOptions = {}): Promise<types.ScanOptions[]> {
+    const keys: wire.WireKey[] = await executeCall(this.#native, {
+      find_split_keys: [table, wire.encodeScan(options), parts],
+    });
+    return wire.splitOptions(options, keys);
+  }
+
   /** Follows the changes of one table, or of a list of tables and `[table, prefix]` pairs. */
   watch<T = unknown>(
     table: string | readonly (string | readonly [string, types.Key])[],
@@ -296,6 +309,7 @@ limitArguments<Pick<typeof Database, "connect">>(Database, { connect: 2 });
 limitArguments(Watch.prototype, { readChangeSet: 0 });
 limitArguments(Database.prototype, {
   advanceLastPosition: 1,
+  count: 2,
   createIndex: 4,
   createTable: 2,
   dropIndex: 2,
@@ -317,6 +331,7 @@ limitArguments(Database.prototype, {
   scanPageJson: 2,
   scanPages: 2,
   setRetention: 1,
+  splitRanges: 3,
   transaction: 1,
   waitUntilFolded: 0,
   watch: 2,

@@ -37,6 +37,12 @@ export interface ScanOptions {
   index?: string;
   reverse?: boolean;
   limit?: number;
+  /** The node returns only the rows that pass all of these. */
+  where?: readonly (readonly [path: string, operator: Operator, operand: unknown])[];
+  /** Each value has only the fields at these paths. */
+  fields?: readonly string[];
+  /** Each value is `{}`. */
+  keysOnly?: boolean;
 }
 
 export interface PageOptions extends ScanOptions {

@@ -23,7 +23,7 @@ import type {
 } from "./types.js";
 import { describeRefusedDate, encodeValue, getTypeName, isPlainObject } from "./value.js";
 
-type WireKey = (Exclude<KeyPart, Uint8Array> | { base64: string })[];
+export type WireKey = (Exclude<KeyPart, Uint8Array> | { base64: string })[];
 
 interface WireValue {
   value?: unknown;
@@ -126,13 +126,44 @@ export function encodeRange(range: KeyRange): object {
 }
 
 export function encodeScan(scanOptions: ScanOptions): object {
-  const { prefix, start, end, ...options } = readOptions(scanOptions);
-  return { ...options, prefix: encodeBound(prefix), start: encodeBound(start), end: encodeBound(end) };
+  const properties = readOptions(scanOptions);
+  const { prefix, start, end, where, ...options } = properties;
+  const bounds = { prefix: encodeBound(prefix), start: encodeBound(start), end: encodeBound(end) };
+  return { ...options, ...bounds, where: "where" in properties ? encodeFilters(where) : undefined };
+}
+
+/** `undefined` is an error, because it would return more rows. */
+function encodeFilters(filters: ScanOptions["where"]): unknown[] {
+  if (!Array.isArray(filters) || !filters.every((filter) => Array.isArray(filter) && filter.length === 3)) {
+    throw new InvalidInputError(
+      `where must be an array of [path, operator, operand], not ${describeArgument(filters)}`,
+    );
+  }
+  return filters.map(([path, operator, operand]) => [path, operator, encodeArgument("operand", operand)]);
+}
+
+/** The parts of `options` between the ascending `keys`. */
+export function splitOptions(options: ScanOptions, keys: WireKey[]): ScanOptions[] {
+  const starts = [{}, ...keys.map((key) => ({ start: decodeKey(key) }))];
+  const ends = [...keys.map((key) => ({ end: decodeKey(key) })), {}];
+  return starts.map((start, index) => ({ ...readOptions(options), ...start, ...ends[index] }));
 }
 
 /** The scan and the cursor. */
 export function encodePageOptions(options: PageOptions): [object, unknown] {
-  const { cursor, ...scan } = validateOptions(options, "prefix", "start", "end", "index", "reverse", "limit", "cursor");
+  const { cursor, ...scan } = validateOptions(
+    options,
+    "prefix",
+    "start",
+    "end",
+    "index",
+    "reverse",
+    "limit",
+    "where",
+    "fields",
+    "keysOnly",
+    "cursor",
+  );
   return [encodeScan(scan), cursor];
 }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use slotdb::json::{
-    JsonBound, JsonConflict, JsonKey, JsonMembers, JsonText, JsonTransaction, JsonVerdict, deserialize_present,
-    parse_update_fields, parse_value_fields,
+    JsonBound, JsonConflict, JsonFilters, JsonKey, JsonMembers, JsonText, JsonTransaction, JsonVerdict,
+    deserialize_present, parse_update_fields, parse_value_fields, select_fields,
 };
 use slotdb::{
     Check, Consistency, Database, IndexDefinition, Key, Lookup, Position, ReadWriteTransaction, Result, Route, Row,
@@ -21,6 +21,8 @@ pub enum DatabaseCall {
     Commit { transaction: JsonTransaction, range_checks: Vec<(usize, String)>, unfolded_reads: Vec<RowWrite> },
     Insert(RowWrite),
     GetMany(Vec<(String, JsonKey)>),
+    Count(String, Box<ScanOptions>),
+    FindSplitKeys(String, Box<ScanOptions>, u32),
     ResolveIntent(String),
     ResolveKey(String),
     LookupKey(String),
@@ -60,6 +62,11 @@ impl DatabaseCall {
             Self::GetMany(keys) => {
                 let lookups = database.get_many(keys.into_iter().map(|(table, key)| (table, key.0))).await?;
                 encode_rows(lookups.into_iter().map(|lookup| lookup.row).collect())
+            }
+            Self::Count(table, options) => encode_json(database.count(options.into_scan(&table)?).await?.row_count),
+            Self::FindSplitKeys(table, options, part_count) => {
+                let keys = database.find_split_keys(&options.into_scan(&table)?, part_count).await?;
+                encode_json(Vec::from_iter(keys.into_iter().map(JsonKey)))
             }
             Self::ResolveIntent(text) => {
                 let intent_id = text.parse::<slotdb::WriteId>()?;
@@ -108,7 +115,7 @@ impl RowRead {
         encode_row_parts(match self {
             Self::GetMany(keys) => transaction.get_many(keys.into_iter().map(|(table, key)| (table, key.0))).await?,
             Self::Scan(table, options) => {
-                transaction.scan(options.into_scan(&table)).await?.into_iter().map(Some).collect()
+                transaction.scan(options.into_scan(&table)?).await?.into_iter().map(Some).collect()
             }
         })
     }
@@ -198,16 +205,22 @@ pub struct ScanOptions {
     reverse: bool,
     limit: Option<usize>,
     page_rows: Option<usize>,
+    #[serde(default, rename = "where")]
+    filters: JsonFilters,
+    fields: Option<Vec<String>>,
+    #[serde(default)]
+    keys_only: bool,
 }
 
 impl ScanOptions {
-    pub fn into_scan(self, table: &str) -> Scan {
+    pub fn into_scan(self, table: &str) -> Result<Scan> {
         let [prefix, start, end] =
             [self.prefix, self.start, self.end].map(|bound| Some(bound?.into_key(self.index.is_some())));
         let mut scan = Scan::new(table, create_key_range(prefix, start, end)).limit(self.limit.unwrap_or(usize::MAX));
         scan = self.index.iter().fold(scan, |scan, index| scan.index(index));
         scan = self.page_rows.into_iter().fold(scan, Scan::page_rows);
-        if self.reverse { scan.reverse() } else { scan }
+        scan = select_fields(self.filters.0.into_iter().fold(scan, Scan::filter), self.fields, self.keys_only)?;
+        Ok(if self.reverse { scan.reverse() } else { scan })
     }
 }
 

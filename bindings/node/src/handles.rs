@@ -54,7 +54,7 @@ impl Database {
     #[napi]
     pub fn scan_pages(&self, env: &Env, arguments_json: String, is_whole_scan: bool) -> Result<Pages> {
         let (table, options): (String, ScanOptions) = parse_json(&arguments_json).map_err(convert_error)?;
-        let scan = options.into_scan(&table);
+        let scan = options.into_scan(&table).map_err(convert_error)?;
         let pages = if is_whole_scan { self.0.scan_incrementally(scan) } else { self.0.scan_pages(scan) };
         Ok(Pages(Some(Reader::new(env, pages))))
     }
@@ -99,7 +99,7 @@ impl Database {
         let (table, options, cursor): (String, ScanOptions, Option<String>) =
             parse_json(arguments_json).map_err(convert_error)?;
         let database = self.0.clone();
-        Ok(async move { database.scan_page(options.into_scan(&table), cursor.as_deref()).await })
+        Ok(async move { database.scan_page(options.into_scan(&table)?, cursor.as_deref()).await })
     }
 }
 

@@ -56,6 +56,17 @@ const executeCall = async (database, table, start, call) => {
     case "scan":
       for await (const page of database.scanPages(table, { ...call.options, pageRows: 2 })) results.push(...page.rows);
       return results.map((row) => row.key);
+    case "scan_values": {
+      const { keys_only: keysOnly, ...options } = call.options;
+      return (await database.scan(table, { ...options, keysOnly })).rows.map((row) => row.value);
+    }
+    case "count":
+      return database.count(table, call.options);
+    case "split_ranges":
+      for (const part of await database.splitRanges(table, call.parts, call.options)) {
+        results.push((await database.scan(table, part)).rows.map((row) => row.key));
+      }
+      return results;
     case "scan_page": {
       const options = { ...call.options, cursor: call.continues && lastCursors.get(table) };
       const row = call.at_version_of && (await database.get(table, call.at_version_of));

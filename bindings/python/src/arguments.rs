@@ -7,7 +7,8 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyString, PyTuple};
 use slotdb::{
-    Comparison, Consistency, Decimal, InvalidInput, Key, KeyPart, KeyRange, Position, Route, Scan, Timestamp, Value,
+    Comparison, Consistency, Decimal, FieldFilter, InvalidInput, Key, KeyPart, KeyRange, Position, Route, Scan,
+    Timestamp, Value,
 };
 
 use crate::encoder::{convert_to_text, encode_json};
@@ -176,15 +177,7 @@ pub fn parse_consistency(
 }
 
 pub fn parse_comparison(operator: &str) -> PyResult<Comparison> {
-    match operator {
-        "==" => Ok(Comparison::Equal),
-        "!=" => Ok(Comparison::NotEqual),
-        "<" => Ok(Comparison::Less),
-        "<=" => Ok(Comparison::LessOrEqual),
-        ">" => Ok(Comparison::Greater),
-        ">=" => Ok(Comparison::GreaterOrEqual),
-        _ => Err(create_input_error(format!("operator must be one of == != < <= > >=, not {operator:?}"))),
-    }
+    operator.parse().map_err(|error: InvalidInput| create_input_error(error.0))
 }
 
 /// The arguments `prefix` and `ranges` of an allocation. Each range is a `KeyRange` dictionary.
@@ -217,18 +210,26 @@ pub fn parse_bounds(range: &Bound<'_, PyAny>) -> PyResult<[Option<Key>; 3]> {
 pub fn parse_scan(table: &str, options: &Bound<'_, PyDict>) -> PyResult<Scan> {
     let (mut prefix, mut start, mut end) = (None, None, None);
     let (mut index, mut is_reverse, mut limit) = (None::<String>, false, usize::MAX);
+    let (mut filters, mut paths, mut is_keys_only) = (Vec::new(), None, false);
     for (name, value) in options {
         match &*name.extract::<PyBackedStr>()? {
             "prefix" if value.is_none() => {
                 return Err(create_input_error("prefix is None; omit it or pass () to scan all rows"));
             }
-            "start" | "end" | "index" | "reverse" | "limit" if value.is_none() => {}
+            "start" | "end" | "index" | "reverse" | "limit" | "fields" if value.is_none() => {}
             "prefix" => prefix = Some(parse_parts(&value, parse_bound_part)?),
             "start" => start = Some(parse_parts(&value, parse_bound_part)?),
             "end" => end = Some(parse_parts(&value, parse_bound_part)?),
             "index" => index = Some(value.extract()?),
             "reverse" => {
                 is_reverse = value.extract().map_err(|_| create_argument_error("reverse", "a bool", &value))?
+            }
+            "where" => filters = parse_filters(&value)?,
+            "fields" => {
+                paths = Some(value.extract().map_err(|_| create_argument_error("fields", "a list of str", &value))?)
+            }
+            "keys_only" => {
+                is_keys_only = value.extract().map_err(|_| create_argument_error("keys_only", "a bool", &value))?
             }
             "limit" => limit = parse_unsigned("limit", &value)?,
             name => return Err(create_input_error(format!("{name:?} is not a scan option"))),
@@ -238,5 +239,17 @@ pub fn parse_scan(table: &str, options: &Bound<'_, PyDict>) -> PyResult<Scan> {
     if let Some(index) = index {
         scan = scan.index(&index);
     }
-    Ok(if is_reverse { scan.reverse() } else { scan })
+    let scan = slotdb::json::select_fields(filters.into_iter().fold(scan, Scan::filter), paths, is_keys_only);
+    scan.map(|scan| if is_reverse { scan.reverse() } else { scan }).map_err(|error| create_input_error(error.0))
+}
+
+/// `None` is an error, because it would return more rows.
+fn parse_filters(filters: &Bound<'_, PyAny>) -> PyResult<Vec<FieldFilter>> {
+    let triples: Vec<(String, String, Bound<'_, PyAny>)> = filters
+        .extract()
+        .map_err(|_| create_argument_error("where", "a list of (path, operator, operand) tuples", filters))?;
+    let create_filter = |(path, operator, operand): (String, String, _)| {
+        Ok(FieldFilter::new(&path, parse_comparison(&operator)?, encode_json("operand", &operand)?))
+    };
+    triples.into_iter().map(create_filter).collect()
 }

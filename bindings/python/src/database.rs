@@ -138,6 +138,21 @@ impl Database {
         }))
     }
 
+    fn count(&self, table: &str, options: &Bound<'_, PyDict>) -> PyResult<Operation> {
+        let scan = parse_scan(table, options)?;
+        Ok(self.create_operation(|database| async move { Ok(database.count(scan).await?.row_count) }))
+    }
+
+    fn find_split_keys(
+        &self,
+        table: &str,
+        parts: &Bound<'_, PyAny>,
+        options: &Bound<'_, PyDict>,
+    ) -> PyResult<Operation> {
+        let (scan, part_count) = (parse_scan(table, options)?, parse_unsigned("parts", parts)?);
+        Ok(self.create_operation(|database| async move { database.find_split_keys(&scan, part_count).await }))
+    }
+
     /// `prefixes` has a `(table, prefix)` pair for each range.
     fn watch(&self, prefixes: &Bound<'_, PyAny>, after: &Bound<'_, PyAny>, previous: bool) -> PyResult<Watch> {
         let mut options = WatchOptions::new().include_previous(previous);

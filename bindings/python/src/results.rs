@@ -6,9 +6,9 @@ use pyo3::types::{PyBytes, PyList, PyTuple};
 use slotdb::json::{JsonFailedCheck, JsonPage, JsonVerdict, encode_range_token};
 use slotdb::model::KeyPartRef;
 use slotdb::{
-    Conflict, CursorPage, Error, FailedCheck, IndexInfo, InsertReceipt, Key, KeyVerdict, MutationResult,
-    NodeStatus, Outcome, Page, Position, RetentionStatus, Row, TableChange, TableChangeKind, TableChangeSet, TableInfo,
-    Value, Verdict,
+    Conflict, CursorPage, Error, FailedCheck, IndexInfo, InsertReceipt, Key, KeyVerdict, MutationResult, NodeStatus,
+    Outcome, Page, Position, RetentionStatus, Row, TableChange, TableChangeKind, TableChangeSet, TableInfo, Value,
+    Verdict,
 };
 
 use crate::calls::call_python;
@@ -52,6 +52,7 @@ impl<T: ToPython> ToPython for Vec<T> {
 
 implement_to_python! {
     () => |_, py| Ok(py.None().into_bound(py));
+    u64 => |number, py| number.into_bound_py_any(py);
     Position => |position, py| position.0.into_bound_py_any(py);
     Key => |key, py| {
         let parts = key.decode_parts().map(|part| match part.map_err(|error| convert_error(py, error.into()))? {

@@ -74,6 +74,13 @@ def execute_call(
             return [row.value] if (row := database.get(table, tuple(call["key"]))) else []
         case "scan":
             return [row.key for page in database.scan_pages(table, page_rows=2, **options) for row in page.rows]
+        case "scan_values":
+            return [row.value for row in database.scan(table, **options).rows]
+        case "count":
+            return database.count(table, **options)
+        case "split_ranges":
+            parts = database.split_ranges(table, call["parts"], **options)
+            return [[row.key for row in database.scan(table, **part).rows] for part in parts]
         case "scan_page":
             if "at_version_of" in call:
                 [row] = database.scan(table, prefix=tuple(call["at_version_of"])).rows
@@ -107,6 +114,8 @@ def execute_call(
 
 def parse_options(options: dict[str, Any]) -> Any:
     parsed = {name: tuple(value) if isinstance(value, list) else value for name, value in options.items()}
+    if "where" in options:
+        parsed["where"] = list(map(tuple, options["where"]))
     return parsed | ({"ranges": list(map(parse_options, options["ranges"]))} if "ranges" in options else {})
 
 

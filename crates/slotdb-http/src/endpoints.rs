@@ -67,7 +67,15 @@ const SNAPSHOT: &[&str] = &["timeout_ms", "consistency", "min_position", "at_pos
 #[rustfmt::skip]
 const SCAN: &[&str] = &[
     "timeout_ms", "consistency", "min_position", "at_position", "at_time_ms",
-    "prefix", "start", "end", "index", "reverse", "limit", "cursor",
+    "prefix", "start", "end", "index", "where", "fields", "keys_only", "reverse", "limit", "cursor",
+];
+#[rustfmt::skip]
+const COUNT: &[&str] = &[
+    "timeout_ms", "consistency", "min_position", "at_position", "at_time_ms", "prefix", "start", "end", "index", "where",
+];
+#[rustfmt::skip]
+const SPLIT: &[&str] = &[
+    "timeout_ms", "consistency", "min_position", "at_position", "at_time_ms", "prefix", "start", "end", "index", "parts",
 ];
 const CONFLICTS: &[&str] = &["timeout_ms", "consistency", "min_position", "after", "limit"];
 
@@ -85,6 +93,8 @@ define_endpoints! {
     GET "/v1/retention" => schema::get_retention, Some(ReadOnly), TIMEOUT, &[];
     PATCH "/v1/retention" => schema::set_retention, Some(Admin), TIMEOUT, &[];
     GET "/v1/tables/{table}/rows" => read::scan_rows, Some(ReadOnly), SCAN, &[IF_NONE_MATCH];
+    GET "/v1/tables/{table}/count" => read::count_rows, Some(ReadOnly), COUNT, &[];
+    GET "/v1/tables/{table}/split" => read::split_range, Some(ReadOnly), SPLIT, &[];
     POST "/v1/tables/{table}/rows" => write::insert_row, Some(ReadWrite), &["timeout_ms", "route"], &[IDEMPOTENCY_KEY];
     GET "/v1/tables/{table}/rows/{key}" => read::get_row, Some(ReadOnly), SNAPSHOT, &[IF_NONE_MATCH];
     PUT "/v1/tables/{table}/rows/{key}" => write::put_row,

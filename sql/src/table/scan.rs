@@ -51,7 +51,14 @@ impl ScanPartition {
         let Some(range) = self.ranges.pop() else { return Ok(None) };
         let TableScan { table, index, limit, encoder, fallback_client } = &*self.scan;
         let limit = limit.unwrap_or(usize::MAX).clamp(1, MAX_PAGE_ROWS) as u32;
-        let query = Query::Scan { table: table.clone(), index: index.clone(), range, is_reverse: false, limit };
+        let query = Query::Scan {
+            table: table.clone(),
+            index: index.clone(),
+            range,
+            is_reverse: false,
+            limit,
+            selection: None,
+        };
         let mut result = self.client.query(query.clone()).await;
         if let Err(slotdb::Error::Refused(_)) = result {
             self.client = fallback_client.clone();

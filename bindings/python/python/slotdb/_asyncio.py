@@ -7,7 +7,14 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequen
 from typing import Any, Self, TypeVar, Unpack
 
 from . import _native
-from ._base import BaseDatabase, BaseReadWriteTransaction, BaseTransactionBuilder, BaseWatch, check_closure_result
+from ._base import (
+    BaseDatabase,
+    BaseReadWriteTransaction,
+    BaseTransactionBuilder,
+    BaseWatch,
+    check_closure_result,
+    split_options,
+)
 from ._types import (
     ChangeSet,
     Conflict,
@@ -120,6 +127,12 @@ class AsyncDatabase(BaseDatabase):
         self, table: str, *, cursor: str | None = None, **options: Unpack[ScanOptions]
     ) -> JsonPage:
         return await self._native.scan_page_json(table, cursor, options)
+
+    async def count(self, table: str, **options: Unpack[ScanOptions]) -> int:
+        return await self._native.count(table, options)
+
+    async def split_ranges(self, table: str, parts: int, **options: Unpack[ScanOptions]) -> list[ScanOptions]:
+        return split_options(options, await self._native.find_split_keys(table, parts, options))
 
     def watch(self, table: WatchedTables, *, after: int, prefix: Key = (), previous: bool = False) -> AsyncWatch:
         return AsyncWatch(self._create_watch(table, after, prefix, previous))

@@ -2,6 +2,7 @@
 
 import copy
 import inspect
+import itertools
 import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -9,7 +10,7 @@ from typing import Self, TypeVar, Unpack
 
 from . import _native
 from ._errors import InvalidInputError
-from ._types import Key, KeyRange, Operator, Options, Page, Row, WatchedTables
+from ._types import Key, KeyRange, Operator, Options, Page, Row, ScanBound, ScanOptions, WatchedTables
 
 T = TypeVar("T")
 
@@ -24,6 +25,12 @@ def check_closure_result(result: T) -> T:
             "committed; await it with AsyncDatabase, or return a list in place of a generator"
         )
     return result
+
+
+def split_options(options: ScanOptions, keys: Sequence[ScanBound]) -> list[ScanOptions]:
+    """The parts of `options` between the ascending `keys`."""
+    bounds = [options.get("start"), *keys, options.get("end")]
+    return [options | {"start": start, "end": end} for start, end in itertools.pairwise(bounds)]
 
 
 class BaseDatabase:

@@ -4,7 +4,14 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, Self, TypeVar, Unpack
 
 from . import _native
-from ._base import BaseDatabase, BaseReadWriteTransaction, BaseTransactionBuilder, BaseWatch, check_closure_result
+from ._base import (
+    BaseDatabase,
+    BaseReadWriteTransaction,
+    BaseTransactionBuilder,
+    BaseWatch,
+    check_closure_result,
+    split_options,
+)
 from ._types import (
     ChangeSet,
     Conflict,
@@ -112,6 +119,14 @@ class Database(BaseDatabase):
     def scan_page_json(self, table: str, *, cursor: str | None = None, **options: Unpack[ScanOptions]) -> JsonPage:
         """As `scan_page`, but creates no objects for the rows, which is most of the time of a large read."""
         return self._native.scan_page_json(table, cursor, options).wait()
+
+    def count(self, table: str, **options: Unpack[ScanOptions]) -> int:
+        """Returns the number of rows that `scan` would read. No row leaves the node."""
+        return self._native.count(table, options).wait()
+
+    def split_ranges(self, table: str, parts: int, **options: Unpack[ScanOptions]) -> list[ScanOptions]:
+        """Divides a scan into at most `parts` of about equal size. Each is `options` with its own `start` and `end`."""
+        return split_options(options, self._native.find_split_keys(table, parts, options).wait())
 
     def watch(self, table: WatchedTables, *, after: int, prefix: Key = (), previous: bool = False) -> Watch:
         """Follows the changes of one or several tables, starting after the position `after`.

@@ -48,7 +48,10 @@ class Options(TypedDict, total=False):
 
 
 class ScanOptions(TypedDict, total=False):
-    """Rows under `prefix`, from `start` inclusive to `end` exclusive. With `index`, these bound the indexed values."""
+    """Rows under `prefix`, from `start` inclusive to `end` exclusive. With `index`, these bound the indexed values.
+
+    A row must pass each `(path, operator, operand)` of `where`. Its value has only `fields`, or with `keys_only` none.
+    """
 
     prefix: ScanBound
     start: ScanBound | None
@@ -56,6 +59,9 @@ class ScanOptions(TypedDict, total=False):
     index: str | None
     reverse: bool
     limit: int | None
+    where: Sequence[tuple[str, Operator, object]]
+    fields: Sequence[str] | None
+    keys_only: bool
 
 
 class KeyRange(TypedDict, total=False):

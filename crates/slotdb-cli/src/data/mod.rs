@@ -51,6 +51,10 @@ pub enum DataCommand {
     Get(Invocation<read::GetArgs>),
     /// Read a range of rows from one snapshot.
     Scan(Invocation<read::ScanArgs>),
+    /// Count the rows of a range in one snapshot.
+    Count(Invocation<read::CountArgs>),
+    /// Print the keys that divide a range into parts of about equal size, for parallel scans.
+    SplitRanges(Invocation<read::SplitArgs>),
     /// Print committed changes as they happen.
     Watch(Invocation<read::WatchArgs>),
     /// List direct inserts that lost to a different row.
@@ -149,6 +153,8 @@ pub async fn run_data_command(command: DataCommand) -> anyhow::Result<ExitCode> 
         DataCommand::RestoreTable(invocation) => invocation.run_write(transfer::restore_table).await,
         DataCommand::Get(invocation) => invocation.run(read::get_row).await,
         DataCommand::Scan(invocation) => invocation.run(read::scan_rows).await,
+        DataCommand::Count(invocation) => invocation.run(read::count_rows).await,
+        DataCommand::SplitRanges(invocation) => invocation.run(read::split_range).await,
         DataCommand::Watch(invocation) => invocation.run(read::watch_changes).await,
         DataCommand::Conflicts(invocation) => invocation.run(read::list_conflicts).await,
         DataCommand::Put(invocation) => invocation.run_write(write::put_row).await,

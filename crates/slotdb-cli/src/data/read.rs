@@ -7,9 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
-use slotdb::json::{JsonBound, JsonChangeSet, JsonConflict, JsonKey, JsonRow, JsonWatchRanges};
+use slotdb::json::{JsonBound, JsonChangeSet, JsonConflict, JsonKey, JsonRow, JsonWatchRanges, select_fields};
 use slotdb::model::Query;
-use slotdb::{Consistency, CursorPage, Database, KeyRange, Position, Scan};
+use slotdb::{Consistency, Count, CursorPage, Database, FieldFilter, KeyRange, Position, Scan};
 use slotdb_flags::SnapshotArgs;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
@@ -37,13 +37,70 @@ pub struct GetArgs {
 }
 
 #[derive(clap::Args)]
-pub struct ScanArgs {
+pub struct ScannedRangeArgs {
     table: String,
     #[command(flatten)]
     range: RangeArgs,
     /// Scan in the order of this index. The range then bounds the indexed values.
     #[arg(long)]
     index: Option<String>,
+}
+
+impl ScannedRangeArgs {
+    fn into_scan(self) -> Scan {
+        let scan = Scan::new(&self.table, self.range.into_range(self.index.is_some()));
+        self.index.as_deref().into_iter().fold(scan, Scan::index)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct FilterArgs {
+    /// Only the rows whose field passes this comparison, such as: --where state == '"paid"'. It can be repeated.
+    #[arg(long = "where", num_args = 3, allow_negative_numbers = true, value_names = ["PATH", "OPERATOR", "JSON"])]
+    filters: Vec<String>,
+}
+
+impl FilterArgs {
+    fn apply_to(self, scan: Scan) -> anyhow::Result<Scan> {
+        self.filters.as_chunks().0.iter().try_fold(scan, |scan, [path, operator, operand]| {
+            Ok(scan.filter(FieldFilter::new(path, operator.parse()?, operand.clone())))
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct CountArgs {
+    #[command(flatten)]
+    range: ScannedRangeArgs,
+    #[command(flatten)]
+    filters: FilterArgs,
+    #[command(flatten)]
+    snapshot: SnapshotArgs,
+}
+
+#[derive(clap::Args)]
+pub struct SplitArgs {
+    #[command(flatten)]
+    range: ScannedRangeArgs,
+    /// The most parts.
+    #[arg(long, value_name = "COUNT")]
+    parts: u32,
+    #[command(flatten)]
+    snapshot: SnapshotArgs,
+}
+
+#[derive(clap::Args)]
+pub struct ScanArgs {
+    #[command(flatten)]
+    range: ScannedRangeArgs,
+    #[command(flatten)]
+    filters: FilterArgs,
+    /// Print only this field of each value. It can be repeated.
+    #[arg(long = "field", value_name = "PATH")]
+    fields: Option<Vec<String>>,
+    /// Print {} in place of each value.
+    #[arg(long)]
+    keys_only: bool,
     /// Scan from the last key to the first.
     #[arg(long)]
     reverse: bool,
@@ -121,11 +178,22 @@ pub async fn get_row(args: GetArgs, database: &Database, printer: &mut Printer) 
     Ok(ExitCode::SUCCESS)
 }
 
+pub async fn count_rows(args: CountArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    let scan = args.filters.apply_to(args.range.into_scan())?;
+    let Count { row_count, position } = args.snapshot.apply_to(database).count(scan).await?;
+    printer
+        .print_item(&serde_json::json!({"row_count": row_count, "position": position}), |_| row_count.to_string())?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub async fn split_range(args: SplitArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    let keys = args.snapshot.apply_to(database).find_split_keys(&args.range.into_scan(), args.parts).await?;
+    keys.into_iter().try_for_each(|key| printer.print_item(&JsonKey(key), format_key))?;
+    Ok(ExitCode::SUCCESS)
+}
+
 pub async fn scan_rows(args: ScanArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
-    let mut scan = Scan::new(&args.table, args.range.into_range(args.index.is_some()));
-    if let Some(index) = &args.index {
-        scan = scan.index(index);
-    }
+    let mut scan = select_fields(args.filters.apply_to(args.range.into_scan())?, args.fields, args.keys_only)?;
     if let Some(limit) = args.limit {
         scan = scan.limit(limit);
     }

@@ -48,12 +48,17 @@ impl WatchStart {
 
 /// The next change set. While writes stall, a node cannot confirm that a watch has missed nothing, and refuses its
 /// reads. They are repeated for as long as a strong read shows no commit after the watch's position.
-pub async fn wait_for_change_set(database: &Database, watch: &mut Watch<TableChangeSet>) -> slotdb::Result<TableChangeSet> {
+pub async fn wait_for_change_set(
+    database: &Database,
+    watch: &mut Watch<TableChangeSet>,
+) -> slotdb::Result<TableChangeSet> {
     let mut has_seen_commit = false;
     loop {
         let position = watch.get_resume_position();
         match watch.next_change_set().await {
-            Err(Error::Refused(RefusalReason::Unavailable(_))) if !has_seen_commit || watch.get_resume_position() > position => {
+            Err(Error::Refused(RefusalReason::Unavailable(_)))
+                if !has_seen_commit || watch.get_resume_position() > position =>
+            {
                 // If the stall has just ended, one more read gets the commit.
                 has_seen_commit = database.query(Query::WrittenHead).await?.position > watch.get_resume_position();
             }

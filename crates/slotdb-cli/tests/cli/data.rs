@@ -247,3 +247,25 @@ fn a_range_is_deleted_at_once_or_in_batches() {
     assert_eq!(run_json(&server, &arguments, 0)[0]["deleted"], 7);
     assert_eq!(Vec::from_iter(run_json(&server, &["scan", "seats"], 0).iter().map(|row| &row["key"])), [&json!([9])]);
 }
+
+#[test]
+fn scan_is_filtered_projected_counted_and_split() {
+    let (server, _directory) = start_database();
+    for number in 0..4 {
+        run_json(
+            &server,
+            &["put", "seats", &number.to_string(), &json!({"n": number, "state": "paid"}).to_string()],
+            0,
+        );
+    }
+    let filters =
+        ["seats", "--where", "n", ">", "-1", "--where", "n", "!=", "0", "--where", "state", "==", r#""paid""#];
+    for (output, expected) in [(&["--field", "n"][..], json!({"n": 1})), (&["--keys-only"], json!({}))] {
+        let rows = run_json(&server, &[&["scan"], &filters[..], output].concat(), 0);
+        assert_eq!((rows.len(), &rows[0]["value"]), (3, &expected));
+    }
+    assert_eq!(run_json(&server, &[&["count", "--end", "3"], &filters[..]].concat(), 0)[0]["row_count"], 2);
+    assert_eq!(run_json(&server, &["split-ranges", "seats", "--parts", "2"], 0), [json!([2])]);
+    server.run_client(&["count", "seats", "--where", "state", "==", "paid"]).expect_error(r#"field "state""#);
+    server.run_client(&["count", "seats", "--where", "n", "=", "1"]).expect_error("operator must be one of");
+}

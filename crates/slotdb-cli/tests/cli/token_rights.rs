@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use serde_json::json;
-use slotdb::model::{Insert, MutationKind, Operation, Query, Transaction, WatchQuery};
+use slotdb::model::{Insert, MutationKind, Operation, Query, ScanOutput, Selection, Transaction, WatchQuery};
 use slotdb::{
     Allocation, Check, Condition, Consistency, Database, Error, IndexDefinition, IntentId, KeyRange, Outcome, Position,
     RefusalReason, TableOptions, Timestamp, WriteId,
@@ -122,6 +122,15 @@ const READERS: &str = "read insert update delete write resolve";
 
 /// The requests that name `table`, each with the named tokens that may send it for the table `own`.
 fn list_table_requests(table: &str, position: Position) -> Vec<(Request, &'static str)> {
+    let selection = Some(Arc::new(Selection { filters: Vec::new(), output: ScanOutput::Count }));
+    let count = Query::Scan {
+        table: table.into(),
+        index: None,
+        range: KeyRange::all(),
+        is_reverse: false,
+        limit: 1,
+        selection,
+    };
     let (value, range) = (slotdb::Value::from(json!({})), KeyRange::between(0, 9));
     let mutate = |key: slotdb::Key, kind| {
         let mutations = vec![slotdb::model::Mutation { table: table.into(), key, kind }];
@@ -154,6 +163,11 @@ fn list_table_requests(table: &str, position: Position) -> Vec<(Request, &'stati
         (check(Check::RangeUnchanged { table: table.into(), index: None, range: range.clone(), position }), writers),
         (Request::Write(Operation::Attempt(attempt)), deleters),
         (Request::Read(Query::Get { keys: vec![(table.into(), 1.into())] }), READERS),
+        (
+            Request::Read(Query::SplitKeys { table: table.into(), index: None, range: range.clone(), part_count: 2 }),
+            READERS,
+        ),
+        (Request::Read(count), READERS),
         (
             Request::Read(Query::Scan {
                 table: table.into(),

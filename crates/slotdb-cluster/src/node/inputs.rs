@@ -1,9 +1,9 @@
 //! Passes each input of a node to the component that waits for it.
 
 use slotdb_format::ids::ConnectionId;
+use slotdb_format::model::Route;
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::{Instant, Now};
-use slotdb_format::model::Route;
 use slotdb_format::wire::{ClientRequest, ClientResponse, EncodedSubmission};
 use slotdb_log::{LogError, WriterEvent};
 use slotdb_lsm::LoadError;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Key, KeyRange, Name, Value};
+use super::{InvalidInput, Key, KeyRange, Name, Value};
 use crate::ids::Position;
 use crate::time::{Timestamp, convert_to_ms};
 
@@ -56,6 +56,22 @@ pub enum Comparison {
     LessOrEqual,
     Greater,
     GreaterOrEqual,
+}
+
+impl std::str::FromStr for Comparison {
+    type Err = InvalidInput;
+
+    fn from_str(operator: &str) -> Result<Self, InvalidInput> {
+        match operator {
+            "==" => Ok(Self::Equal),
+            "!=" => Ok(Self::NotEqual),
+            "<" => Ok(Self::Less),
+            "<=" => Ok(Self::LessOrEqual),
+            ">" => Ok(Self::Greater),
+            ">=" => Ok(Self::GreaterOrEqual),
+            _ => Err(InvalidInput(format!("operator must be one of == != < <= > >=, not {operator:?}"))),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

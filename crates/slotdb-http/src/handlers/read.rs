@@ -2,13 +2,14 @@
 
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use slotdb::json::{
-    FromObject, JsonBound, JsonConflict, JsonKey, JsonObject, JsonRow, append_array, encode_range_token,
-    estimate_row_bytes, write_page_fields,
+    FromObject, JsonBound, JsonConflict, JsonFilters, JsonKey, JsonObject, JsonRow, append_array, encode_range_token,
+    estimate_row_bytes, select_fields, write_page_fields,
 };
 use slotdb::limits::MAX_PAGE_ROWS;
 use slotdb::model::{Name, Query, QueryResult};
-use slotdb::{KeyRange, Position, Scan, create_key_range};
+use slotdb::{Count, KeyRange, Position, Scan, create_key_range};
 
 use crate::call::{Call, CallResult};
 use crate::error::ApiError;
@@ -35,6 +36,11 @@ struct ConflictsResult {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     has_more: bool,
     position: Position,
+}
+
+#[derive(Serialize)]
+struct SplitResult {
+    keys: Vec<JsonKey>,
 }
 
 pub async fn get_row(call: Call) -> CallResult {
@@ -65,9 +71,23 @@ pub async fn get_rows(call: Call) -> CallResult {
     .await
 }
 
+pub async fn count_rows(call: Call) -> CallResult {
+    let Count { row_count, position } = call.get_database()?.count(parse_scan(&call)?).await?;
+    call.create_read_response(&json!({ "row_count": row_count, "position": position }))
+}
+
+pub async fn split_range(call: Call) -> CallResult {
+    let keys = call.get_database()?.find_split_keys(&parse_scan(&call)?, call.require_parameter("parts")?).await?;
+    call.create_read_response(&SplitResult { keys: keys.into_iter().map(JsonKey).collect() })
+}
+
 pub async fn scan_rows(call: Call) -> CallResult {
-    let mut scan = Scan::new(call.get_table(), parse_range(&call)?).limit(parse_limit(&call)? as usize);
-    scan = call.get_parameter("index").into_iter().fold(scan, Scan::index);
+    let paths = call.get_parameter("fields").map(serde_json::from_str).transpose();
+    let paths =
+        paths.map_err(|error| ApiError::for_invalid_input(format!("fields must be an array of paths: {error}")))?;
+    let scan = parse_scan(&call)?.limit(parse_limit(&call)? as usize);
+    let mut scan =
+        select_fields(scan, paths, call.parse_parameter("keys_only")?.unwrap_or(false)).map_err(slotdb::Error::from)?;
     if call.parse_parameter("reverse")? == Some(true) {
         scan = scan.reverse();
     }
@@ -90,6 +110,14 @@ pub async fn list_conflicts(call: Call) -> CallResult {
     };
     let conflicts = page.conflicts.into_iter().map(JsonConflict::from).collect();
     call.create_read_response(&ConflictsResult { conflicts, has_more, position: page.position })
+}
+
+/// The range, the index and the filters.
+fn parse_scan(call: &Call) -> Result<Scan, ApiError> {
+    let scan =
+        call.get_parameter("index").into_iter().fold(Scan::new(call.get_table(), parse_range(call)?), Scan::index);
+    let JsonFilters(filters) = call.parse_parameter("where")?.unwrap_or_default();
+    Ok(filters.into_iter().fold(scan, Scan::filter))
 }
 
 pub fn parse_range(call: &Call) -> Result<KeyRange, ApiError> {

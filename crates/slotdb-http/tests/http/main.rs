@@ -6,4 +6,5 @@ mod ignored_input;
 mod limits;
 mod polling;
 mod rows;
+mod selections;
 mod watch;

@@ -35,8 +35,9 @@ impl Snapshot {
         let total_bytes: u64 = samples.iter().map(|(_, byte_count)| byte_count).sum();
         let (mut starts, mut passed_bytes, mut part_index) = (Vec::new(), 0, 0);
         for (key, byte_count) in samples {
-            let index = passed_bytes * part_count as u64 / total_bytes.max(1);
-            starts.extend((index > part_index).then_some(key));
+            // A sample belongs to the part that has its middle.
+            let index = (passed_bytes + byte_count / 2) * part_count as u64 / total_bytes.max(1);
+            starts.extend((index > part_index && passed_bytes > 0).then_some(key));
             (part_index, passed_bytes) = (index, passed_bytes + byte_count);
         }
         let find_key = async |start| {

@@ -181,6 +181,9 @@ impl Database {
     /// The number of rows that [`Self::scan`] would return. No row leaves the node.
     pub async fn count(&self, scan: Scan) -> Result<Count> {
         let limit = scan.limit as u64;
+        if limit == 0 {
+            return Err(InvalidInput::new("limit must be at least 1").into());
+        }
         let mut pages = self.scan_incrementally(scan.limit(usize::MAX).with_output(ScanOutput::Count));
         let mut row_count = 0;
         loop {

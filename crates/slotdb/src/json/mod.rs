@@ -4,6 +4,7 @@
 //! strings are standard base64.
 
 mod allocation;
+mod filter;
 mod key;
 mod object;
 mod page;
@@ -13,6 +14,7 @@ mod watch;
 mod writer;
 
 pub use allocation::JsonMutationResult;
+pub use filter::{JsonFilters, select_fields};
 pub use key::{JsonBound, JsonKey};
 pub use object::FromObject;
 pub use page::{JsonPage, write_page_fields};

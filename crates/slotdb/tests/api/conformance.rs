@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::{Value as Json, json};
-use slotdb::json::{JsonBound, JsonKey, JsonValue, JsonVerdict, parse_value_fields};
+use slotdb::json::{JsonBound, JsonFilters, JsonKey, JsonValue, JsonVerdict, parse_value_fields, select_fields};
 use slotdb::{
     Allocation, ChangeKind, Comparison, Database, Error, IndexDefinition, Key, KeyRange, Position,
     ReadWriteTransaction, Result, Route, Row, Scan, TableChangeKind, TableOptions, Value, Verdict, WatchOptions,
@@ -82,12 +82,24 @@ async fn execute_call(
             .map(|row| format_value(&row.value))
             .collect(),
         "scan" => {
-            let mut pages = database.scan_pages(parse_scan(table, &call["options"]).page_rows(2));
+            let mut pages = database.scan_pages(parse_scan(table, &call["options"])?.page_rows(2));
             let mut rows = Vec::new();
             while let Some(page) = pages.next_page().await? {
                 rows.extend(page.rows);
             }
             format_keys(rows)
+        }
+        "scan_values" => {
+            let rows = database.scan(parse_scan(table, &call["options"])?).await?.rows;
+            rows.iter().map(|row| slotdb::decode_json(&row.value).unwrap()).collect()
+        }
+        "count" => json!(database.count(parse_scan(table, &call["options"])?).await?.row_count),
+        "split_ranges" => {
+            let (scan, mut parts) = (parse_scan(table, &call["options"])?, Vec::new());
+            for range in database.split_ranges(&scan, call["parts"].as_u64().unwrap() as u32).await? {
+                parts.push(format_keys(database.scan(scan.clone().range(range)).await?.rows));
+            }
+            json!(parts)
         }
         "scan_page" => {
             let last_cursor = cursor.as_deref().filter(|_| call["continues"] == true);
@@ -96,7 +108,7 @@ async fn execute_call(
                 let row = database.get(table, parse_key(key)?).await?.row.unwrap();
                 database = database.with_consistency(slotdb::Consistency::AtPosition(row.version));
             }
-            let result = database.scan_page(parse_scan(table, &call["options"]), last_cursor).await?;
+            let result = database.scan_page(parse_scan(table, &call["options"])?, last_cursor).await?;
             *cursor = result.cursor;
             json!([format_keys(result.page.rows), cursor.is_some()])
         }
@@ -182,11 +194,15 @@ fn parse_range(options: &Json) -> KeyRange {
     create_key_range(prefix, start, end)
 }
 
-fn parse_scan(table: &str, options: &Json) -> Scan {
+fn parse_scan(table: &str, options: &Json) -> Result<Scan> {
     let mut scan = Scan::new(table, parse_range(options));
     scan = scan.limit(options["limit"].as_u64().map_or(usize::MAX, |limit| limit as usize));
     scan = options["index"].as_str().into_iter().fold(scan, Scan::index);
-    if options["reverse"] == true { scan.reverse() } else { scan }
+    let JsonFilters(filters) =
+        options.get("where").map(|json| json.to_string().parse()).transpose()?.unwrap_or_default();
+    let paths = options.get("fields").map(|json| serde_json::from_value(json.clone()).unwrap());
+    scan = select_fields(filters.into_iter().fold(scan, Scan::filter), paths, options["keys_only"] == true)?;
+    Ok(if options["reverse"] == true { scan.reverse() } else { scan })
 }
 
 async fn commit_steps(database: &Database, table: &str, call: &Json) -> Result<Verdict> {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde_json::json;
 use slotdb::{
-    Allocation, Comparison, Consistency, Database, Error, FieldFilter, IndexDefinition, KeyRange, ReadWriteTransaction, Scan,
-    TableOptions, WatchOptions,
+    Allocation, Comparison, Consistency, Database, Error, FieldFilter, IndexDefinition, KeyRange, ReadWriteTransaction,
+    Scan, TableOptions, WatchOptions,
 };
 
 use crate::cluster::Cluster;
@@ -63,7 +63,8 @@ async fn run_client_examples() -> Result<(), Error> {
     let cart = db.scan(Scan::new("seats", KeyRange::prefix(7)).index("by_cart")).await?;
     assert_eq!(cart.rows.len(), 2);
 
-    let large = Scan::new("orders", KeyRange::all()).filter(FieldFilter::new("total_cents", Comparison::Greater, "5000"));
+    let large =
+        Scan::new("orders", KeyRange::all()).filter(FieldFilter::new("total_cents", Comparison::Greater, "5000"));
     let carts = db.scan(large.clone().fields(["cart"])).await?;
     let snapshot = db.with_consistency(Consistency::AtPosition(carts.position));
     let mut row_count = 0;
