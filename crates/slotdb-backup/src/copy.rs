@@ -22,6 +22,7 @@ use slotdb_checkpoint::{
     ARCHIVE_DIRECTORY, CheckpointBucket, CheckpointRecord, INCOMPLETE_COPY, RetainedHistory, StorageError, TableName,
     publish_own_record, read_floor,
 };
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::ids::{DatabaseId, Position, SlotNumber};
 use slotdb_format::log::{Floor, LogCursor};
@@ -32,7 +33,7 @@ use slotdb_history::read_recorded_slot;
 
 use super::destination::{DATABASE_PATH, PREDECESSOR_PATH, create_object};
 use super::inbox::{CONCURRENT_INBOX_COPIES, InboxObject, Reservation, read_inbox, reserve_names};
-use super::time_lags::{copy_lags, find_unrecorded_period, read_latest_lease};
+use super::legacy_clock::{add_time_lags, convert_legacy_clock, read_legacy_clock};
 use super::verify::verify_copy;
 use slotdb_store::ObjectClient;
 
@@ -229,14 +230,16 @@ impl<'a> DatabaseCopy<'a> {
         self.publish_checkpoint(CheckpointRecord { number, ..record }).await
     }
 
-    /// The copy's lease, which keeps log time from jumping to real time. Also copies the lags that it no longer shows.
-    /// `record` holds the end of the copy's log.
+    /// `record` holds the end of the copy's log. At cluster version 4 that log has no clock record, so the lease keeps
+    /// the source's reading, and the invalid times are copied.
     pub async fn create_lease(&self, record: &CheckpointRecord) -> Result<Bytes, StorageError> {
-        let source_lease = read_latest_lease(self.source).await?;
+        if record.catalog.get_cluster_version() >= ClusterVersion::V5 {
+            return Ok(encode_lease_without_holder(SlotNumber(0), None));
+        }
+        let clock = read_legacy_clock(self.source).await?;
         let head = record.history.archive.get_end().unwrap_or(record.cursor.head);
-        let unrecorded_period = find_unrecorded_period(self.source, source_lease.as_ref(), head.time).await?;
-        copy_lags(self.source, self.destination, unrecorded_period).await?;
-        Ok(encode_lease_without_holder(SlotNumber(0), source_lease.as_ref().map(|object| &object.bytes[..])))
+        add_time_lags(self.destination, &convert_legacy_clock(&clock, head.time).invalid_times).await?;
+        Ok(encode_lease_without_holder(SlotNumber(0), clock.lease.as_ref().map(|object| &object.bytes[..])))
     }
 
     /// Makes `record`, which [`Self::verify_record`] has accepted, the copy's newest checkpoint.

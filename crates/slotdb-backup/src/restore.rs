@@ -19,9 +19,9 @@ use tokio::sync::OnceCell;
 use super::copy::{CopySummary, DatabaseCopy};
 use super::fallback::{find_readable_checkpoint, open_source};
 use super::inbox::read_inbox;
+use super::restore_time::check_restore_time;
 use super::retry::CheckpointChoice;
 use super::scan::create_scanner;
-use super::time_lags::{check_time, check_time_is_recorded};
 use slotdb_store::{ObjectClient, StorageConfig, create_table_cache, start_engine};
 
 /// Positions stay below this, so that JavaScript and JSON tools read them exactly.
@@ -38,9 +38,6 @@ pub async fn restore_database(
     require_floor(source).await?;
     // A source that cannot be read is refused before anything is written.
     let (source, checkpoint) = &open_source(source, point).await?;
-    if let Some(LogPoint::Time(time)) = point {
-        check_time(source, time).await?;
-    }
     let copy = OnceCell::new();
     let start_copy = || copy.get_or_try_init(|| DatabaseCopy::start(source, destination, on_progress));
     let progress = checkpoint.record.history.purge;
@@ -119,7 +116,7 @@ async fn write_state<'a, 'b: 'a>(
     let position = erased_position.min(record.catalog.get_purge_position());
     let purge = PurgeProgress { position, finished_position: position, ..PurgeProgress::default() };
     record.history = RetainedHistory { purge, ..RetainedHistory::default() };
-    let scanner = create_scanner(source, newest, record.cursor.head, UncopiedBatches::Include);
+    let scanner = create_scanner(source, newest.clone(), record.cursor.head, UncopiedBatches::Include);
     let mut scanner = scanner.with_filter(BatchFilter { end: point, ..BatchFilter::default() });
     // Returns the batches, and whether they are the last.
     let mut read_step = async || {
@@ -136,7 +133,7 @@ async fn write_state<'a, 'b: 'a>(
     }
     // The error for a time after the end of the log takes precedence.
     if let Some(LogPoint::Time(time)) = point {
-        check_time_is_recorded(source, time).await?;
+        check_restore_time(source, &newest, time).await?;
     }
     let copy = start_copy.await?;
     copy.copy_tables(&record).await?;

@@ -21,9 +21,9 @@ use slotdb_lsm::table::{TableInfo, verify_table};
 use tokio::sync::Mutex;
 
 use super::inbox::{list_inbox, read_objects};
+use super::legacy_clock::verify_time_lags;
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
-use super::time_lags::verify_lags;
 use crate::seal::count_abort_lists;
 use slotdb_store::parse_url_path;
 use slotdb_store::{LogScanner, ObjectClient, UncopiedBatches};
@@ -63,10 +63,10 @@ pub async fn verify_database(client: &ObjectClient) -> Result<VerifyReport, Stor
     })
     .await?;
     report.record_result(verify_next_checkpoint(client, &mut verified_tables).await)?;
-    for name in [ObjectName::Lease, ObjectName::ResumeSlot, ObjectName::ClockReading] {
+    for name in [ObjectName::Lease, ObjectName::ResumeSlot] {
         report.record_result(read_recorded_slot(client, name).await)?;
     }
-    report.record_result(verify_lags(client).await)?;
+    report.record_result(verify_time_lags(client).await)?;
     verify_inbox(client, &mut report).await?;
     verify_abort_lists(client, &mut report).await?;
     verify_zonal_urls(client, &mut report).await?;

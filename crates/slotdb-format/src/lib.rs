@@ -11,6 +11,7 @@ pub mod collections;
 pub mod ids;
 pub mod key_prefix;
 pub mod latency;
+pub mod legacy;
 pub mod limits;
 pub mod log;
 pub mod model;

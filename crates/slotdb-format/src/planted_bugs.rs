@@ -139,6 +139,20 @@ pub enum PlantedBug {
     FollowRedirects,
     /// A copy publishes over whichever floor its destination has.
     PublishCopyOverAnyFloor,
+    /// The monotonic clock of a simulated machine does not count a suspension.
+    ClockStopsInSuspension,
+    SequenceWithoutClockSample,
+    /// A starting node assumes that both clocks equal log time.
+    ResumeWithoutClockRecord,
+    FollowWallClockStep,
+    /// Log time follows a machine that is faster than the store.
+    FollowFasterClock,
+    /// A lag of any size closes in one step.
+    StepToRealTime,
+    /// The times of a lag become valid when it has closed.
+    ForgetInvalidTimes,
+    /// Only a log time that is behind real time makes a time invalid.
+    AcceptTimeWhileAhead,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

@@ -70,11 +70,8 @@ pub enum ObjectName {
     Lease,
     /// A second record of the lease's `resume_slot`, encoded as a lease without a holder.
     ResumeSlot,
-    /// A copy of a lease that the leader may have failed to write. Only its clock reading counts.
-    ClockReading,
     Floor,
     DirectPath,
-    TimeLags,
     /// One version of the abort list.
     AbortList(u64),
     /// The name of a PUT whose condition cannot hold. No such object exists.
@@ -116,9 +113,7 @@ impl fmt::Display for ObjectName {
             Self::TableProbe => formatter.write_str("tables/probe"),
             Self::Lease => formatter.write_str("lease"),
             Self::ResumeSlot => formatter.write_str("resume-slot"),
-            Self::ClockReading => formatter.write_str("clock-reading"),
             Self::DirectPath => formatter.write_str("direct-path"),
-            Self::TimeLags => formatter.write_str("time-lags"),
             Self::Floor => formatter.write_str("floor"),
         }
     }

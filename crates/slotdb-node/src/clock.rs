@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use slotdb_format::time::{Instant, Now, STORE_RESOLUTION};
-use slotdb_store::{ClockSample, read_monotonic_clock, read_wall_clock};
+use slotdb_format::time::{Instant, Now, STORE_RESOLUTION, StoreClockSample};
+use slotdb_store::{Bucket, read_monotonic_clock, read_wall_clock};
+
+use crate::NodeError;
 
 /// Later deadlines are clamped, so that `Instant::NEVER` does not overflow.
 const MAX_WAIT: Duration = Duration::from_secs(3600);
@@ -34,10 +36,17 @@ pub fn convert_deadline(deadline: Instant) -> std::time::Instant {
     std::time::Instant::now() + timeout
 }
 
+/// Call it after a request to `bucket` has succeeded.
+pub fn get_store_clock(bucket: &Bucket) -> Result<StoreClockSample, NodeError> {
+    bucket.get_clock_sample().ok_or_else(|| {
+        NodeError::InvalidOptions(format!("{} sends no Date header, which log time needs", bucket.get_url()))
+    })
+}
+
 /// How far this machine's wall clock is outside the range of the store's clock; positive if it is ahead.
-pub fn measure_store_skew_ms(sample: ClockSample) -> i64 {
-    let wall_clock = read_wall_clock();
-    let earliest_time = sample.store_time + sample.taken_at.elapsed();
-    let latest_time = sample.store_time + STORE_RESOLUTION + sample.started_at.elapsed();
+pub fn measure_store_skew_ms(sample: StoreClockSample) -> i64 {
+    let (now, wall_clock) = (read_monotonic_clock(), read_wall_clock());
+    let earliest_time = sample.store_time + (now - sample.answered_at);
+    let latest_time = sample.store_time + STORE_RESOLUTION + (now - sample.sent_at);
     wall_clock.get_offset_ms(wall_clock.clamp(earliest_time, latest_time))
 }

@@ -5,18 +5,19 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use slotdb_backup::read_clock_reading;
+use slotdb_backup::read_legacy_clock;
 use slotdb_cluster::{Input, Node, NodeConfig, NodeTuning, OlderFormat};
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{DatabaseId, NodeId};
 use slotdb_format::wire::{FlowStatus, NodeStatus, ZonalNodeStatus};
 use slotdb_format::writer_day::WriterOwner;
 use slotdb_net::NetError;
-use slotdb_store::{BucketError, ObjectClient, read_complete_below};
+use slotdb_store::{BucketError, ObjectClient, StorageError, read_complete_below};
 use tokio::io::DuplexStream;
 use tokio::sync::oneshot;
 
 use crate::checkpoints::Checkpoints;
-use crate::clock::{Clock, convert_from_std};
+use crate::clock::{Clock, get_store_clock};
 use crate::context::Context;
 use crate::faults::{InjectedFaults, poll_peer_block_file};
 use crate::identity::{load_predecessor_id, refuse_backup, select_database};
@@ -50,25 +51,27 @@ pub async fn start_node_with_faults(options: NodeOptions, faults: InjectedFaults
 }
 
 async fn open_node(options: NodeOptions, runtimes: Runtimes, faults: InjectedFaults) -> Result<NodeHandle, NodeError> {
-    let bucket = options.bucket.clone();
+    let (bucket, started_at) = (options.bucket.clone(), slotdb_store::read_monotonic_clock());
     let convert_error = |error: BucketError| NodeError::from_bucket(&bucket, &error);
     let probe = async { tokio::try_join!(bucket.probe_for_node(), bucket.read_database_id()) };
     // The error of the probe explains a bucket that cannot be used, so it takes precedence.
     let (probe_result, backup_result) = tokio::join!(probe, refuse_backup(&bucket));
-    let (clock_sample, database_id) = probe_result.map_err(convert_error)?;
+    let (_, database_id) = probe_result.map_err(convert_error)?;
     backup_result?;
-    let database_id = select_database(&options, database_id, clock_sample).await?;
+    let database_id = select_database(&options, database_id).await?;
     let zonal = Zonal::open(&options, database_id).await?;
 
     let context = Arc::new(Context::new(options, runtimes, database_id, zonal));
     let cancel_on_error = context.cancellation.clone().drop_guard();
-    let read_lease = async {
-        let client = ObjectClient::new(bucket.get_object_store());
-        tokio::try_join!(read_complete_below(&client), read_clock_reading(&client))
-            .map_err(|error| NodeError::from_bucket(&bucket, &error))
-    };
-    let ((checkpoints, checkpoint), (complete_below, clock_reading), ()) =
+    let client = ObjectClient::new(bucket.get_object_store());
+    let convert_read_error = |error: StorageError| NodeError::from_bucket(&bucket, &error);
+    let read_lease = async { read_complete_below(&client).await.map_err(convert_read_error) };
+    let ((checkpoints, checkpoint), complete_below, ()) =
         tokio::try_join!(Checkpoints::open(&context), read_lease, load_predecessor_id(&context.identity, &bucket))?;
+    let legacy_clock = match checkpoint.catalog.get_cluster_version() {
+        ClusterVersion::V4 => read_legacy_clock(&client).await.map_err(convert_read_error)?,
+        _ => Default::default(),
+    };
     // Binding late makes a starting node refuse connections, so clients and peers do not wait for it.
     let (listener, address) = {
         let _runtime = context.runtimes.client.enter();
@@ -81,7 +84,8 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes, faults: InjectedFau
     let config = NodeConfig {
         node_id: NodeId(rand::random()),
         address: context.options.advertise_address.clone().unwrap_or_else(|| address.to_string()),
-        store_clock: clock_sample.convert_instants(convert_from_std),
+        started_at,
+        store_clock: get_store_clock(&bucket)?,
         tuning: NodeTuning { zonal_policy: context.zonal.policy, ..context.options.tuning.clone() },
     };
     tracing::info!(bucket = bucket.get_url(), %database_id, node_id = %config.node_id, %address, "starting the node");
@@ -93,9 +97,8 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes, faults: InjectedFau
         // The storage engine's calls may spawn tasks.
         let _runtime = thread_context.runtimes.background.enter();
         let run_reactor = AssertUnwindSafe(|| {
-            let mut node = Node::new(clock.get_now(), config, checkpoint);
+            let mut node = Node::new(clock.get_now(), config, checkpoint, legacy_clock);
             node.expect_slots_below(complete_below);
-            node.set_clock_reading(clock_reading);
             Reactor::new(thread_context.clone(), clock, node, checkpoints).run();
         });
         if std::panic::catch_unwind(run_reactor).is_err() {

@@ -9,9 +9,9 @@ use slotdb_format::ids::DatabaseId;
 use slotdb_format::log::DatabaseSeal;
 use slotdb_format::time::MAX_CLOCK_SKEW_MS;
 use slotdb_net::NetError;
-use slotdb_store::{Bucket, ClockSample, ObjectClient};
+use slotdb_store::{Bucket, ObjectClient};
 
-use crate::clock::measure_store_skew_ms;
+use crate::clock::{get_store_clock, measure_store_skew_ms};
 use crate::{NodeError, NodeOptions};
 
 /// In the cache directory. It holds the URL of the last database that was served from there.
@@ -98,11 +98,7 @@ pub async fn refuse_backup(bucket: &Bucket) -> Result<(), NodeError> {
 
 /// Returns the id of the database to serve. `stored_id` is `None` for an empty prefix, where a database is
 /// created unless `options` show that an existing one was meant, or its first log time is uncertain.
-pub async fn select_database(
-    options: &NodeOptions,
-    stored_id: Option<DatabaseId>,
-    clock_sample: ClockSample,
-) -> Result<DatabaseId, NodeError> {
+pub async fn select_database(options: &NodeOptions, stored_id: Option<DatabaseId>) -> Result<DatabaseId, NodeError> {
     let url = options.bucket.get_url();
     let record_path = options.storage.cache_directory.as_ref().map(|directory| directory.join(LAST_DATABASE_FILE));
     let database_id = match (stored_id, options.database_id) {
@@ -125,7 +121,7 @@ pub async fn select_database(
                     path.display()
                 )));
             }
-            let skew_ms = measure_store_skew_ms(clock_sample);
+            let skew_ms = measure_store_skew_ms(get_store_clock(&options.bucket)?);
             if skew_ms.abs() > MAX_CLOCK_SKEW_MS {
                 return Err(NodeError::InvalidOptions(format!(
                     "cannot create a database in {url}: this machine's clock is {} ms {} the store's, and the limit \

@@ -111,7 +111,7 @@ fn run_node(
     let origin = std::time::Instant::now();
     let advance_time = || {
         let time = Timestamp(1 + origin.elapsed().as_millis() as u64);
-        Command::AdvanceTime { time, awaited_time: Timestamp(0) }
+        Command::AdvanceTime { time, awaited_time: Timestamp(0), clock: Default::default() }
     };
     while sequenced_count < WRITE_COUNT {
         // The request for the batch follows the last submissions at once, so some jobs are running then.

@@ -13,10 +13,11 @@ use slotdb_backup::{LogPoint, back_up_database, extend_backup, restore_database,
 use slotdb_checkpoint::{get_checkpoint_path, read_newest};
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind};
 use slotdb_format::ids::{CheckpointNumber, IntentId, Position, Sequence};
+use slotdb_format::legacy::clock::{decode_time_lags, encode_time_lags};
 use slotdb_format::log::{DatabaseSeal, Slot};
 use slotdb_format::store::ObjectName;
+use slotdb_format::stored::clock_log::InvalidTimes;
 use slotdb_format::stored::lease::{ClockReading, Lease, encode_lease_without_holder};
-use slotdb_format::stored::time_lags::TimeLags;
 use slotdb_format::time::Timestamp;
 use slotdb_store::{Bucket, BucketOptions, ObjectClient, StorageError, recover_state};
 use slotdb_test_database::{TestDatabase, WRITER_ID, list_paths, recover_restored_rows, recover_rows};
@@ -97,8 +98,9 @@ async fn restore_refuses_a_time_within_a_recorded_lag_also_from_a_backup() {
     back_up_database(&database.client, &incremental_backup, None, &drop).await.unwrap();
     let time = database.cursor.head.time;
     database.write_batches(3).await;
-    let lags = TimeLags::default().with_ranges([time..=time]);
-    database.store.put(&"time-lags".into(), lags.encode().into()).await.unwrap();
+    let mut lags = InvalidTimes::default();
+    lags.add_ranges([time..=time]);
+    database.store.put(&"time-lags".into(), encode_time_lags(&lags).into()).await.unwrap();
     extend_backup(&database.client, &incremental_backup, &drop).await.unwrap();
     back_up_database(&database.client, &full_backup, None, &drop).await.unwrap();
     let restore_time =
@@ -206,8 +208,7 @@ async fn restore_refuses_a_time_after_a_repeated_reading_only_if_the_last_slot_i
 
 /// The last lease precedes a downtime of an hour.
 #[tokio::test]
-#[should_panic(expected = "a future time is invalid")]
-async fn known_issue_backup_after_a_term_without_a_stored_reading_invalidates_future_times() {
+async fn backup_after_a_term_without_a_stored_reading_invalidates_no_future_time() {
     let mut database = TestDatabase::create().await;
     let now = Timestamp(0) + std::time::UNIX_EPOCH.elapsed().unwrap();
     database.outage_ms = now.add_offset_ms(-3000).0 - database.cursor.head.time.0;
@@ -220,8 +221,8 @@ async fn known_issue_backup_after_a_term_without_a_stored_reading_invalidates_fu
     let (store, backup) = create_destination();
     back_up_database(&database.client, &backup, None, &drop).await.unwrap();
     let bytes = store.get(&"time-lags".into()).await.unwrap().bytes().await.unwrap();
-    let lags = slotdb_format::stored::time_lags::TimeLags::decode(&bytes).unwrap();
-    assert!(lags.check_time(now.add_offset_ms(400_000)).is_ok(), "a future time is invalid");
+    let end = *decode_time_lags(&bytes).unwrap().get_ranges().last().unwrap().end();
+    assert!(end <= slotdb_store::read_wall_clock(), "a future time is invalid");
 }
 
 #[tokio::test]

@@ -45,6 +45,24 @@ fn time_argument_is_refused_while_log_time_lags() {
 }
 
 #[test]
+fn time_argument_is_refused_while_log_time_is_ahead() {
+    let store = Store::start();
+    let mut node = store.start_node_with_lagging_log_time(-6000);
+    run_client(&node, &["create-table", "prices"]);
+    store.emulator.set_clock_offset_ms(0).unwrap();
+    // As log times, the first write is before this time, and the second is after it.
+    std::thread::sleep(Duration::from_secs(7));
+    put_row(&node, &["prices", "1", "9800"]);
+    let time = chrono::DateTime::<chrono::Utc>::from(std::time::SystemTime::now() + Duration::from_millis(2500));
+    let time = time.to_rfc3339();
+    let output = node.run_client(&["scan", "prices", "--at-time", &time, "--timeout-ms", "3000"]);
+    assert!(output.stderr.contains("omit an earlier one"), "{}{}", output.stdout, output.stderr);
+    node.stop(Signal::TERM);
+    let arguments = ["restore", "--to", "s3://test/restored", "--time", &time];
+    store.run_command(LIVE, &arguments).expect_error("omit an earlier one");
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn processes_of_one_machine_share_a_monotonic_clock() {
     let store = Store::start();
@@ -58,9 +76,5 @@ fn processes_of_one_machine_share_a_monotonic_clock() {
     let first_instant = run_node(LIVE);
     std::thread::sleep(Duration::from_secs(1));
     let elapsed = run_node("s3://test/other") - first_instant;
-    // The uptime has a resolution of 10 ms.
-    assert!(
-        (Duration::from_millis(990)..=started_at.elapsed() + Duration::from_millis(10)).contains(&elapsed),
-        "{elapsed:?}"
-    );
+    assert!((Duration::from_secs(1)..=started_at.elapsed()).contains(&elapsed), "{elapsed:?}");
 }

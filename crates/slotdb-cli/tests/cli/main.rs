@@ -37,6 +37,8 @@ mod servers;
 mod slow_store;
 mod standard_output;
 mod store;
+#[cfg(target_os = "linux")]
+mod suspension;
 mod token_ids;
 mod token_rights;
 mod transfer;

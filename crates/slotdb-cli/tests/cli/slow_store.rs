@@ -83,23 +83,3 @@ fn resolves_leave_a_node_that_cannot_write_the_abort_list() {
         assert!(output.stdout.contains("aborted"), "{output:?}");
     }
 }
-
-fn check_read_at_time(fault: Fault) {
-    let store = Store::start();
-    let node = store.start_node(LIVE, "3600000");
-    run_client(&node, &["create-table", "seats"]);
-    put_row(&node, &["seats", "1", "1"]);
-    store.emulator.add_fault(fault.with_operation(Operation::Get).with_key_substring("/time-lags")).unwrap();
-    let time = chrono::DateTime::<chrono::Utc>::from(std::time::SystemTime::now() + std::time::Duration::from_secs(1));
-    run_client(&node, &["get", "seats", "1", "--at-time", &time.to_rfc3339(), "--timeout-ms", "20000"]);
-}
-
-#[test]
-fn a_time_is_read_while_gets_of_the_time_lags_take_4_s() {
-    check_read_at_time(Fault::new(FaultKind::Delay { delay_ms: 4000 }));
-}
-
-#[test]
-fn a_time_is_read_beside_an_unanswered_get_of_the_time_lags() {
-    check_read_at_time(Fault::new(FaultKind::Hang).with_count(1));
-}

@@ -104,7 +104,7 @@ impl LeaseWatch {
             (LeaseTag::Acquire, request)
         } else if effects.poll_deadline(now, self.next_read_at) {
             self.next_read_at = now + POLL_INTERVAL;
-            (LeaseTag::Read { sent_at: now }, StoreRequest::Get(ObjectName::Lease))
+            (LeaseTag::Read, StoreRequest::Get(ObjectName::Lease))
         } else {
             return;
         };
@@ -125,8 +125,8 @@ impl LeaseWatch {
         let silence = self.silence.record_response(now, &response);
         match (tag, response) {
             (LeaseTag::Acquire, StoreResponse::Done) => self.is_won |= self.is_acquisition_unknown,
-            (LeaseTag::Read { .. }, StoreResponse::NotFound) => self.observed = Some(ObservedLease::Absent),
-            (LeaseTag::Read { .. }, StoreResponse::Found(object)) => {
+            (LeaseTag::Read, StoreResponse::NotFound) => self.observed = Some(ObservedLease::Absent),
+            (LeaseTag::Read, StoreResponse::Found(object)) => {
                 let lease = Lease::decode_for_log(&object.bytes, cursor).unwrap_or_else(|error| {
                     tracing::warn!(%error, "the lease cannot be read, so it counts as having no holder");
                     Lease::new_without_holder(SlotNumber(0))
@@ -168,7 +168,10 @@ mod tests {
     fn undecodable_lease_has_no_holder_and_can_be_replaced() {
         let now = Now { instant: Instant(1), wall_clock: Timestamp(1) };
         let sample = StoreClockSample { sent_at: now.instant, answered_at: now.instant, store_time: now.wall_clock };
-        let (mut watch, clock) = (LeaseWatch::new(NodeId(1), now.instant), LogClock::new(now, sample, Timestamp(0)));
+        let (mut watch, clock) = (
+            LeaseWatch::new(NodeId(1), now.instant),
+            LogClock::new(now, sample, Default::default(), Timestamp(0), &Default::default()),
+        );
         let intact = encode_lease_without_holder(SlotNumber(7), None);
         for damaged_index in 0..intact.len() {
             let mut bytes = intact.to_vec();
@@ -177,7 +180,7 @@ mod tests {
             let object = StoredObject { bytes: bytes.into(), version: version.clone(), modified_at: Timestamp(0) };
             watch.handle_response(
                 now.instant,
-                (LeaseTag::Read { sent_at: now.instant }, StoreResponse::Found(object)),
+                (LeaseTag::Read, StoreResponse::Found(object)),
                 &clock,
                 &LogCursor::default(),
             );

@@ -72,15 +72,13 @@ pub(super) struct Follower {
     follower_count: usize,
     /// A leader serves other nodes, and this one does not hear it.
     is_partitioned: bool,
-    /// The lease shows no period that `time-lags` lacks.
-    pub may_replace_lease: bool,
 }
 
 impl Follower {
     /// The role of a process that has just started.
     pub fn new(now: Instant, config: &NodeConfig) -> Self {
         let mut search = Search::new(now, config.node_id, now, true);
-        search.startup_duration = now - config.store_clock.sent_at;
+        search.startup_duration = now - config.started_at;
         Self {
             node_id: config.node_id,
             links: Links::new(config.address.clone()),
@@ -98,7 +96,6 @@ impl Follower {
             awaited_cursor: None,
             follower_count: 0,
             is_partitioned: false,
-            may_replace_lease: true,
         }
     }
 
@@ -162,10 +159,6 @@ impl Follower {
     /// The address of the leader that this node hears.
     pub fn get_leader_address(&self) -> Option<&str> {
         self.get_responsive_session().and(self.succession.as_ref()).map(|succession| succession.leader_address.as_str())
-    }
-
-    pub fn is_acquisition_due(&self) -> bool {
-        self.search.as_ref().is_some_and(|search| search.is_acquisition_due)
     }
 
     pub fn get_view(&self, now: Instant, timeouts: &Timeouts) -> LeaderView {

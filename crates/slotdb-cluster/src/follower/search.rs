@@ -33,8 +33,6 @@ pub(super) struct Search {
     has_predecessor: bool,
     /// The takeover from this node's predecessor is due.
     pub is_resuming: bool,
-    /// The lease rule lets this node replace the lease.
-    pub is_acquisition_due: bool,
 }
 
 impl Search {
@@ -52,7 +50,6 @@ impl Search {
             is_holder_refusing: false,
             has_predecessor: false,
             is_resuming: false,
-            is_acquisition_due: false,
         }
     }
 

@@ -118,8 +118,6 @@ impl Follower {
         let is_due = acquisition_at.is_some() && search.log_read_at >= acquisition_at;
         let mut acquisition =
             is_due.then(|| search.create_acquisition(now, self.node_id, links.get_own_address(), tail)).flatten();
-        search.is_acquisition_due = acquisition.is_some();
-        acquisition.take_if(|_| !self.may_replace_lease);
         if acquisition.take_if(|_| search.is_own_succession() && replica.find_older_format().is_none()).is_some()
             && !std::mem::replace(&mut search.is_resuming, true)
         {

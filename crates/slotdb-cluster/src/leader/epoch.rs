@@ -31,7 +31,7 @@ pub(super) struct LeaderEpoch {
     pub early_forwards: Vec<(SubmissionGroup, Option<InboxName>)>,
     /// The slot of this node's first valid claim.
     pub first_claim_slot: Option<SlotNumber>,
-    started_at: Instant,
+    pub started_at: Instant,
     /// When the store last completed a step of the takeover.
     progress_at: Instant,
     steps: TakeoverSteps,

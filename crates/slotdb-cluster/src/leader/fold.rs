@@ -224,10 +224,10 @@ impl FoldTask {
         current_at.into_iter().for_each(|current_at| self.reservations.confirm_objects(current_at, opened_at));
     }
 
-    /// `epoch` is `None` during a takeover.
+    /// `epoch` is `None` during a takeover. No key is reserved at `log_time` unless `is_time_recorded`.
     pub fn run_due_work(
         &mut self,
-        (now, log_time): (Instant, Timestamp),
+        (now, log_time, is_time_recorded): (Instant, Timestamp, bool),
         epoch: Option<ActiveEpoch>,
         scheduler: &mut SchedulerLink,
         effects: &mut Effects,
@@ -237,7 +237,7 @@ impl FoldTask {
             self.listings.run_due_work(now, log_time, effects);
         }
         let has_capacity = self.is_fold_timely && self.is_recovered && self.queued.len() < MAX_UNDELETED_OBJECTS;
-        self.reservations.answer_requests(now, log_time, has_capacity);
+        self.reservations.answer_requests(now, log_time, has_capacity && is_time_recorded);
         epoch.into_iter().for_each(|epoch| self.advance_reservations(now, epoch, effects));
         let committed_position = epoch.unwrap_or_default().committed_position;
         let is_committed =
@@ -298,7 +298,7 @@ mod tests {
         let (mut task, mut effects, now) = (FoldTask::default(), Effects::default(), Instant(1));
         let mut scheduler = SchedulerLink::start_scheduler(now, SchedulerLimits::default(), &mut effects);
         task.handle_forward(now, group.clone(), forwarded_name, &mut scheduler);
-        task.run_due_work((now, Timestamp(0)), Some(ActiveEpoch::default()), &mut scheduler, &mut effects);
+        task.run_due_work((now, Timestamp(0), true), Some(ActiveEpoch::default()), &mut scheduler, &mut effects);
         while let Some(Output::Store { operation_id, request }) = effects.outputs.pop_back() {
             let Some(Operation::Lead(LeaderTag::Fold(tag))) = effects.finish_operation(operation_id) else {
                 panic!("{request:?} has no fold tag")
@@ -309,7 +309,7 @@ mod tests {
                 _ => StoreResponse::Found(StoredObject { bytes: group.encode_inbox_object(), version, modified_at }),
             };
             task.handle_response(now, tag, response, &mut scheduler);
-            task.run_due_work((now, Timestamp(0)), Some(ActiveEpoch::default()), &mut scheduler, &mut effects);
+            task.run_due_work((now, Timestamp(0), true), Some(ActiveEpoch::default()), &mut scheduler, &mut effects);
         }
         let commands = take_commands(&mut scheduler, &mut effects);
         let get_objects = |command| if let Command::Fold(objects) = command { objects } else { Vec::new() };
@@ -317,7 +317,7 @@ mod tests {
     }
 
     fn take_commands(scheduler: &mut SchedulerLink, effects: &mut Effects) -> Vec<Command> {
-        scheduler.send_commands(Instant(1), Timestamp(0), Timestamp(1), effects);
+        scheduler.send_commands(Instant(1), Default::default(), Timestamp(1), effects);
         let Some(Output::Schedule(commands)) = effects.outputs.pop_back() else { panic!("expected commands") };
         commands.into_iter().filter(|command| !matches!(command, Command::AdvanceTime { .. })).collect()
     }
@@ -328,11 +328,16 @@ mod tests {
             [(9, 1), (9, 2), (5, 1)].map(|(slot, number)| InboxName::new_reserved(SlotNumber(slot), 1, number));
         let (mut task, mut effects, now) = (FoldTask::default(), Effects::default(), Instant(1));
         let mut scheduler = SchedulerLink::start_scheduler(now, SchedulerLimits::default(), &mut Effects::default());
-        task.run_due_work((now, Timestamp(0)), None, &mut scheduler, &mut effects);
+        task.run_due_work((now, Timestamp(0), true), None, &mut scheduler, &mut effects);
         assert!(effects.outputs.is_empty());
         let mut run_task = |task: &mut FoldTask| {
             loop {
-                task.run_due_work((now, Timestamp(0)), Some(ActiveEpoch::default()), &mut scheduler, &mut effects);
+                task.run_due_work(
+                    (now, Timestamp(0), true),
+                    Some(ActiveEpoch::default()),
+                    &mut scheduler,
+                    &mut effects,
+                );
                 let Some(Output::Store { operation_id, request }) = effects.outputs.pop_back() else { break };
                 let Some(Operation::Lead(LeaderTag::Fold(tag))) = effects.finish_operation(operation_id) else { break };
                 let (bytes, version, modified_at) =

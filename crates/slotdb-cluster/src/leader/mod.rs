@@ -2,7 +2,6 @@
 
 mod announcer;
 mod barriers;
-mod clock_probe;
 mod credits;
 mod epoch;
 mod fold;
@@ -24,14 +23,13 @@ use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::CompressedEntries;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
-use slotdb_format::stored::lease::{IDLE_RENEWAL_INTERVAL, Lease, RENEWAL_INTERVAL, set_store_limit_flag};
+use slotdb_format::store::{PutCondition, StoreResponse};
+use slotdb_format::stored::lease::{IDLE_RENEWAL_INTERVAL, Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::{Instant, Now, Timestamp};
 use slotdb_log::{EpochEvent, EpochTag, HedgeDelays, LogError, LogWriter, MAX_LINK_DELAY, WriterEvent, ZonalStatus};
 use slotdb_txn::scheduler::Report;
 
 use self::barriers::Barriers;
-use self::clock_probe::ClockProbe;
 use self::credits::{CreditControl, LoadSample};
 use self::epoch::LeaderEpoch;
 use self::fold::{ActiveEpoch, FoldTask};
@@ -44,7 +42,6 @@ use super::clock::LogClock;
 use super::follower::TakeoverPlan;
 use super::replica::Replica;
 use super::{NodeConfig, OperationId, Output, PeerLink};
-use crate::clock::votes::ClockVotes;
 use crate::election::access_watch::AccessWatch;
 use crate::election::leader_view::{LeaderHealth, LeaderView};
 use crate::election::probes::ProbeKind;
@@ -76,11 +73,9 @@ pub(super) struct Leader {
     barriers: Barriers,
     store_watch: StoreWatch,
     log_time: Timestamp,
-    /// The highest value that this node's estimate of log time has had in this term.
+    /// The highest value that this node's estimate of log time has had while it was current and the sequencer ran.
     max_estimate: Timestamp,
     resume_record: ResumeRecord,
-    pub clock_votes: ClockVotes,
-    clock_probe: ClockProbe,
     renew_lease_at: Instant,
     /// The latest lease that was sent has [`Lease::is_idle`] set, and its PUT has not failed.
     is_lease_idle: bool,
@@ -111,8 +106,6 @@ impl Leader {
             barriers: Barriers::default(),
             log_time: Timestamp(0),
             max_estimate: Timestamp(0),
-            clock_votes: ClockVotes::default(),
-            clock_probe: ClockProbe::default(),
             // Some stores refuse to overwrite an object more often.
             renew_lease_at: if plan.is_lease_won { now + RENEWAL_INTERVAL } else { now },
             is_lease_idle: false,
@@ -128,6 +121,10 @@ impl Leader {
 
     pub fn is_active(&self) -> bool {
         self.epoch.log.is_active()
+    }
+
+    pub fn is_sequencing(&self) -> bool {
+        self.scheduler.has_sequencer()
     }
 
     pub fn has_reached_time(&self, time: Timestamp) -> bool {
@@ -375,7 +372,6 @@ impl Leader {
             LeaderTag::Fold(_)
                 | LeaderTag::ProbeKind { .. }
                 | LeaderTag::ProbeLatency { .. }
-                | LeaderTag::ProbeClock(_)
                 | LeaderTag::Epoch(EpochTag::Zonal(_))
         ) && self.store_watch.record_response(now, &response) >= context.timeouts.get_commit_timeout()
         {
@@ -388,9 +384,6 @@ impl Leader {
                 }
                 let event = self.epoch.handle_response(now, (tag, response), context.replica)?;
                 context.effects.counters.epoch_count += u64::from(event == Some(EpochEvent::Active));
-                if event == Some(EpochEvent::Active) {
-                    context.clock.check_inherited_head(now, context.replica.get_cursor().head.time);
-                }
                 if event == Some(EpochEvent::ClaimVoid) {
                     self.restart_scheduler(now, context.effects);
                 }
@@ -414,30 +407,11 @@ impl Leader {
             // A late answer ends no failure. It starts none either, since a later probe may have succeeded.
             LeaderTag::ProbeKind { sent_at, .. } if is_probe_late(now - sent_at, context.timeouts) => {}
             LeaderTag::ProbeKind { kind, .. } => self.store_watch.record_result(now, kind, kind.is_success(&response)),
-            LeaderTag::RenewLease { sent_at } => {
+            LeaderTag::RenewLease => {
                 let is_renewed = response == StoreResponse::Done;
                 self.is_lease_idle &= is_renewed;
                 self.renew_lease_at =
                     now + if is_renewed { RENEWAL_INTERVAL } else { context.timeouts.get_store_timeout() };
-                if is_renewed && self.needs_clock_sample(context.now, context.clock) {
-                    context.effects.start_store_request(
-                        Operation::Lead(LeaderTag::SampleClock { sent_at }),
-                        StoreRequest::Get(ObjectName::Lease),
-                    );
-                } else if is_renewed {
-                    self.clock_probe.record_renewal_success(now, sent_at);
-                }
-            }
-            LeaderTag::SampleClock { sent_at } => {
-                if let StoreResponse::Found(object) = response {
-                    self.clock_probe.record_renewal_success(now, sent_at);
-                    self.record_clock_sample(context.now, sent_at, object.modified_at, context.clock);
-                }
-            }
-            LeaderTag::ProbeClock(tag) => {
-                if let Some((sent_at, modified_at)) = ClockProbe::handle_response(tag, &response, context.effects) {
-                    self.record_clock_sample(context.now, sent_at, modified_at, context.clock);
-                }
             }
             LeaderTag::ProbeLatency { kind, round_started_at } => {
                 self.store_watch.latency.record_response(kind, round_started_at)
@@ -445,16 +419,6 @@ impl Leader {
             LeaderTag::ProbeStore => {}
         }
         Ok(None)
-    }
-
-    fn needs_clock_sample(&mut self, now: Now, clock: &LogClock) -> bool {
-        self.clock_votes.needs_sample(now.instant) || clock.needs_sample(now, self.clock_votes.has_voters())
-    }
-
-    fn record_clock_sample(&mut self, now: Now, sent_at: Instant, modified_at: Timestamp, clock: &mut LogClock) {
-        clock.correct_drift(self.clock_votes.record_sample(now, sent_at, modified_at));
-        clock.record_sample(now, sent_at, modified_at, self.clock_votes.has_voters());
-        self.clock_votes.check_inherited_drift(now.instant, clock);
     }
 
     fn apply_committed(&mut self, context: LeaderContext<'_>) {
@@ -471,20 +435,20 @@ impl Leader {
 
     /// Returns the barriers for this node's own reads.
     pub fn run_due_work(&mut self, context: LeaderContext<'_>) -> Result<Vec<(Barrier, BarrierKeys)>, LogError> {
-        let LeaderContext { now: clocks, replica, clock, timeouts, effects } = context;
-        let now = clocks.instant;
+        let LeaderContext { now: Now { instant: now, .. }, replica, clock, timeouts, effects } = context;
         self.epoch.run_due_work(now, replica, &mut self.scheduler)?;
         self.followers.run_due_work(now, timeouts, replica, effects);
         self.resume_record.run_due_work(now, replica.get_cursor().resume_slot, timeouts, effects);
-        self.renew_lease(clocks, replica.get_cursor().resume_slot, clock, timeouts, effects);
-        self.max_estimate = self.max_estimate.max(clock.get_time(now));
-        self.log_time = self.log_time.max(self.max_estimate).max(replica.get_cursor().head.time);
+        self.renew_lease(now, replica.get_cursor().resume_slot, clock, timeouts, effects);
+        self.update_log_time(now, clock, replica);
         self.fold.is_idle = self.is_idle(now);
         self.barriers.idle_probe_interval = self.fold.is_idle.then(|| self.get_idle_probe_interval(effects));
         let epoch = self.get_writer().and_then(ActiveEpoch::from_writer);
-        self.fold.run_due_work((now, self.log_time), epoch, &mut self.scheduler, effects);
+        let is_time_recorded = clock.is_current(now) && clock.is_record_committed();
+        let time = (now, self.log_time.max(clock.get_time(now)), is_time_recorded);
+        self.fold.run_due_work(time, epoch, &mut self.scheduler, effects);
         self.barriers.awaited_proof_at = self.fold.reservations.get_awaited_time();
-        self.update_scheduler(now, timeouts, replica, effects);
+        self.update_scheduler(now, clock, timeouts, replica, effects);
         let writer = self.epoch.log.get_writer_mut();
         let barriers = writer.map(|writer| self.barriers.run_due_work(now, writer, &replica.state, effects));
         if let Some(writer) = self.epoch.log.get_writer().filter(|writer| writer.is_active()) {
@@ -505,10 +469,36 @@ impl Leader {
         Ok(barriers.unwrap_or_default())
     }
 
-    fn update_scheduler(&mut self, now: Instant, timeouts: &Timeouts, replica: &Replica, effects: &mut Effects) {
+    /// Log time stands still while the clock is not current, unless the log has no time yet.
+    fn update_log_time(&mut self, now: Instant, clock: &mut LogClock, replica: &Replica) {
+        let head_time = replica.get_cursor().head.time;
+        if !self.is_sequencing() {
+            // The slots that a candidate has yet to read may correct its estimate.
+            self.max_estimate = Timestamp(0);
+        } else {
+            clock.start_sequencing();
+            if clock.is_current(now) || head_time == Timestamp(0) {
+                self.max_estimate = self.max_estimate.max(clock.get_time(now));
+            }
+        }
+        self.log_time = self.max_estimate.max(head_time);
+    }
+
+    fn update_scheduler(
+        &mut self,
+        now: Instant,
+        clock: &LogClock,
+        timeouts: &Timeouts,
+        replica: &Replica,
+        effects: &mut Effects,
+    ) {
         if self.isolation.is_awaiting_takeover(now, timeouts) {
             // Any other command could fill a batch that was requested earlier, and so start a slot.
-            return self.scheduler.send_time(now, self.log_time, effects);
+            return self.scheduler.send_time(
+                now,
+                (self.log_time, clock.get_leader_clock(self.epoch.started_at)),
+                effects,
+            );
         }
         let is_memory_low = replica.is_memory_above(self.config.tuning.max_memory_state_bytes / 16 * 3);
         let is_congested = is_memory_low || self.followers.get_link_delay(now) > MAX_LINK_DELAY;
@@ -531,7 +521,19 @@ impl Leader {
                 self.scheduler.request_batch();
             }
         }
-        self.scheduler.send_commands(now, self.log_time, awaited_time, effects);
+        if clock.is_current(now) {
+            self.scheduler.release_writes();
+        } else {
+            let writer = self.get_writer().filter(|writer| writer.is_active());
+            let is_log_idle = writer.is_some_and(|writer| writer.iter_uncommitted().next().is_none());
+            self.scheduler.hold_writes(is_log_idle, awaited_time > Timestamp(0));
+        }
+        self.scheduler.send_commands(
+            now,
+            (self.log_time, clock.get_leader_clock(self.epoch.started_at)),
+            awaited_time,
+            effects,
+        );
     }
 
     /// An idle leader sends its periodic requests to the store as rarely as its guarantees allow.
@@ -550,13 +552,12 @@ impl Leader {
     /// A leader that commits nothing lets its lease expire.
     fn renew_lease(
         &mut self,
-        clocks: Now,
+        now: Instant,
         resume_slot: SlotNumber,
         clock: &LogClock,
         timeouts: &Timeouts,
         effects: &mut Effects,
     ) {
-        let now = clocks.instant;
         let is_idle = self.is_idle(now) && self.followers.has_several_ranked(now);
         let extension =
             if is_idle && self.is_lease_idle { IDLE_RENEWAL_INTERVAL - RENEWAL_INTERVAL } else { Duration::ZERO };
@@ -566,35 +567,17 @@ impl Leader {
         {
             self.renew_lease_at = now + timeouts.get_store_timeout() * 2;
             let has_followers = self.followers.get_count() > 0;
-            let is_limited_to_store = !self.clock_votes.has_voters() && !clock.is_confirmed_by_machines(now);
-            let store_lag_ms = clock.get_store_lag_ms().filter(|_| is_limited_to_store);
             let lease = Lease {
                 node_id: self.config.node_id,
                 address: self.config.address.clone(),
-                renewed_at: set_store_limit_flag(now, is_limited_to_store, store_lag_ms.is_some()),
+                renewed_at: now,
                 has_followers,
                 resume_slot,
                 is_idle,
             };
             self.is_lease_idle = is_idle;
-            let (mut reading, lag_ms) = (clock.get_reading(now), self.clock_votes.get_unconfirmed_lag_ms());
-            if let Some(store_lag_ms) = store_lag_ms {
-                reading.store_time = reading.log_time.add_offset_ms(-store_lag_ms);
-            }
-            // A restart would otherwise count the lag of a slow machine as downtime.
-            reading.store_time = reading.store_time.add_offset_ms(lag_ms);
-            effects.start_store_request(
-                Operation::Lead(LeaderTag::RenewLease { sent_at: now }),
-                lease.to_request(PutCondition::Overwrite, Some(reading)),
-            );
-            let is_renewal_incomplete = self.clock_probe.record_renewal_start();
-            // Without GETs, only a commit causes a renewal, so the first one with a lag may be the last.
-            if is_renewal_incomplete || lag_ms > 0 {
-                self.clock_probe.write_reading(now, &lease, reading, effects);
-            }
-            if is_renewal_incomplete && self.needs_clock_sample(clocks, clock) {
-                ClockProbe::start_probe(now, self.config.node_id, resume_slot, effects);
-            }
+            let request = lease.to_request(PutCondition::Overwrite, Some(clock.get_reading(now)));
+            effects.start_store_request(Operation::Lead(LeaderTag::RenewLease), request);
         }
     }
 

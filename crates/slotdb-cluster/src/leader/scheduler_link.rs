@@ -10,7 +10,9 @@ use slotdb_format::log::Batch;
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::SubmissionGroup;
-use slotdb_txn::scheduler::{BACKGROUND_INTERVAL, BacklogStatus, Command, QueuedBytes, Scheduler, SchedulerLimits};
+use slotdb_txn::scheduler::{
+    BACKGROUND_INTERVAL, BacklogStatus, Command, LeaderClock, QueuedBytes, Scheduler, SchedulerLimits,
+};
 use slotdb_txn::{Sequencer, Snapshot, State};
 
 use crate::node::effects::Effects;
@@ -24,6 +26,10 @@ pub(super) struct SchedulerLink {
     pub operation_id: OperationId,
     /// Sent by the next [`Self::send_commands`], after the log time.
     commands: Vec<Command>,
+    /// Writes, and the commands that release writes, while the leader's clock is not current.
+    held_commands: Vec<Command>,
+    /// A tick has been sent for `held_commands`, and no batch has followed.
+    is_tick_requested: bool,
     queued_bytes: QueuedBytes,
     /// The arrival time and the unreleased bytes of the groups in `queued_bytes.forwarded`, oldest first.
     arrivals: VecDeque<(Instant, usize)>,
@@ -45,6 +51,8 @@ impl SchedulerLink {
         Self {
             operation_id,
             commands: Vec::new(),
+            held_commands: Vec::new(),
+            is_tick_requested: false,
             queued_bytes: QueuedBytes::default(),
             arrivals: VecDeque::new(),
             has_overflowed: false,
@@ -109,6 +117,27 @@ impl SchedulerLink {
         self.commands.push(Command::AppendTick);
     }
 
+    /// Keeps back what would be sequenced at the scheduler's old log time. If `is_log_idle` and a write or a read waits,
+    /// it appends a tick, since the response to that PUT is a sample of the store's clock.
+    pub fn hold_writes(&mut self, is_log_idle: bool, is_read_waiting: bool) {
+        let is_write = |command: &Command| matches!(command, Command::Submit { .. } | Command::Fold(_));
+        self.held_commands.extend(self.commands.extract_if(.., |command| {
+            is_write(command) || matches!(command, Command::FinishSearch { .. } | Command::FinishListing { .. })
+        }));
+        if is_log_idle && !self.is_tick_requested && (is_read_waiting || self.held_commands.iter().any(is_write)) {
+            self.is_tick_requested = true;
+            self.append_tick();
+        }
+    }
+
+    pub fn release_writes(&mut self) {
+        self.commands.splice(..0, self.held_commands.drain(..));
+    }
+
+    pub fn has_sequencer(&self) -> bool {
+        self.sent_state.is_some()
+    }
+
     pub fn is_batch_requested(&self) -> bool {
         self.is_batch_requested
     }
@@ -119,7 +148,7 @@ impl SchedulerLink {
     }
 
     pub fn record_batch(&mut self) {
-        self.is_batch_requested = false;
+        (self.is_batch_requested, self.is_tick_requested) = (false, false);
     }
 
     pub fn record_commit(&mut self, position: Position) {
@@ -168,17 +197,23 @@ impl SchedulerLink {
     }
 
     /// Sends the log time `time`, and keeps the other commands for [`Self::send_commands`].
-    pub fn send_time(&mut self, now: Instant, time: Timestamp, effects: &mut Effects) {
+    pub fn send_time(&mut self, now: Instant, time: (Timestamp, LeaderClock), effects: &mut Effects) {
         let commands = std::mem::take(&mut self.commands);
         self.send_commands(now, time, Timestamp(0), effects);
         self.commands = commands;
     }
 
     /// `time` is the log time, and `awaited_time` the latest one that a read has asked for since the last call.
-    pub fn send_commands(&mut self, now: Instant, time: Timestamp, awaited_time: Timestamp, effects: &mut Effects) {
+    pub fn send_commands(
+        &mut self,
+        now: Instant,
+        (time, clock): (Timestamp, LeaderClock),
+        awaited_time: Timestamp,
+        effects: &mut Effects,
+    ) {
         if !self.commands.is_empty() || awaited_time > Timestamp(0) || now - self.sent_at >= BACKGROUND_INTERVAL {
             self.sent_at = now;
-            self.commands.insert(0, Command::AdvanceTime { time, awaited_time });
+            self.commands.insert(0, Command::AdvanceTime { time, awaited_time, clock });
             effects.push(Output::Schedule(std::mem::take(&mut self.commands)));
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::NodeId;
-use slotdb_format::time::StoreClockSample;
+use slotdb_format::time::{Instant, StoreClockSample};
 use slotdb_log::{SlotPolicy, ZonalPolicy};
 use slotdb_txn::scheduler::SchedulerLimits;
 
@@ -15,7 +15,9 @@ pub struct NodeConfig {
     pub node_id: NodeId,
     /// Where other nodes connect to this one.
     pub address: String,
-    /// It overrides a wall clock that is far off.
+    /// When the process sent its first request to the store.
+    pub started_at: Instant,
+    /// The latest one. The driver gives each later one as [`crate::Input::StoreClock`].
     pub store_clock: StoreClockSample,
     pub tuning: NodeTuning,
 }

@@ -23,6 +23,7 @@ impl Node {
     pub(crate) fn dispatch_input(&mut self, now: Now, input: Input) -> Result<(), LogError> {
         let instant = now.instant;
         self.discount_own_stall(instant);
+        self.clock.observe_clocks(now);
         if let Input::Submit { connection_id, .. }
         | Input::Client { connection_id, request: ClientRequest::Submit { .. } } = &input
         {
@@ -60,19 +61,11 @@ impl Node {
                 }
             }
             Input::Peer { link, message: PeerMessage::ClockVote { requested_at, instant, wall_clock } } => {
-                if let Role::Leader(leader) = &mut self.role
-                    && let Some(drift_ms) =
-                        leader.clock_votes.record_follower(now, link, requested_at, Now { instant, wall_clock })
-                {
-                    self.clock.record_vote(now.instant, drift_ms);
-                    self.clock.record_other_wall_clock(now, wall_clock);
-                    leader.clock_votes.check_inherited_drift(now.instant, &mut self.clock);
-                    if let PeerLink::Inbound(_) = link {
-                        let (requested_at, Now { instant, wall_clock }) = (instant, now);
-                        self.effects.send(link, PeerMessage::ClockVote { requested_at, instant, wall_clock });
-                    }
-                } else if let PeerLink::Outbound(_) = link {
-                    self.clock.record_other_wall_clock(now, wall_clock);
+                let is_other_machine =
+                    self.clock.record_vote(now.instant, link, requested_at, Now { instant, wall_clock });
+                if let (Role::Leader(_), PeerLink::Inbound(_), true) = (&self.role, link, is_other_machine) {
+                    let (requested_at, Now { instant, wall_clock }) = (instant, now);
+                    self.effects.send(link, PeerMessage::ClockVote { requested_at, instant, wall_clock });
                 }
             }
             Input::Peer { message: PeerMessage::LogTime { requested_at, time, store_time }, .. } => {
@@ -108,6 +101,7 @@ impl Node {
                 }
             }
             Input::Store { operation_id, response } => self.handle_store_response(now, operation_id, response)?,
+            Input::StoreClock(sample) => self.clock.record_store_sample(now, sample),
             Input::Loaded { operation_id, result } => self.handle_loaded(now, operation_id, result),
             Input::Scheduled { operation_id, report } => {
                 if let Role::Leader(leader) = &mut self.role {
@@ -222,10 +216,8 @@ impl Node {
             self.access_watch.request_check(Some(&operation));
         }
         let instant = now.instant;
-        if let Operation::Lease(LeaseTag::Read { sent_at }) = operation {
-            self.clock.record_lease_response(now, sent_at, &response, self.clock_reading.as_ref());
-            self.clock.extend_recorded_time(&response, self.config.node_id);
-            self.period_check.iter_mut().for_each(|check| check.handle_lease_response(sent_at, &response));
+        if let Operation::Lease(LeaseTag::Read) = operation {
+            self.clock.record_lease_response(&response, self.config.node_id);
         }
         match (operation, &mut self.role) {
             (Operation::ReadLog(tag), _) => self.replica.reader.handle_response(instant, tag, response)?,
@@ -234,19 +226,6 @@ impl Node {
             (Operation::WriteReserved { request_number }, _) => {
                 self.ingress.handle_reserved_put(request_number, &response)
             }
-            (Operation::ReadTimeLags { sent_at }, _) => {
-                self.reads.handle_lag_response(instant, sent_at, response, &mut self.effects)
-            }
-            (Operation::ReadClockReading { sent_at }, _) => {
-                self.clock.record_reading_response(&response, self.config.node_id);
-                self.period_check
-                    .iter_mut()
-                    .for_each(|check| check.handle_reading_response(instant, sent_at, &response))
-            }
-            (Operation::ReadLastSlot(slot_number), _) => self
-                .period_check
-                .iter_mut()
-                .for_each(|check| check.handle_slot_response(instant, slot_number, &response)),
             (Operation::Retire(tag), _) => {
                 self.ingress.retirements.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }
@@ -276,9 +255,6 @@ impl Node {
                 };
                 if let Some(event) = leader.handle_store_response(tag, response, context)? {
                     self.step_down(instant, event, None);
-                }
-                if let Some(range) = self.clock.take_lag() {
-                    self.reads.lag_record.add_lag(range);
                 }
             }
             _ => {}

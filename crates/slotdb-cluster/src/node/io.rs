@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::store::{CheckpointTask, StoreRequest, StoreResponse};
+use slotdb_format::time::StoreClockSample;
 use slotdb_format::wire::{ClientRequest, ClientResponse};
 use slotdb_log::LogError;
 use slotdb_lsm::LoadError;
@@ -73,6 +74,8 @@ pub enum Input {
         operation_id: OperationId,
         response: StoreResponse,
     },
+    /// The `Date` of a response of the store. Give it before that response.
+    StoreClock(StoreClockSample),
     Loaded {
         operation_id: OperationId,
         result: Result<LoadedRecords, LoadError>,

@@ -15,15 +15,14 @@ mod versions;
 use std::time::Duration;
 
 use slotdb_format::ids::SlotNumber;
+use slotdb_format::legacy::clock::LegacyClock;
 use slotdb_format::log::{LogHead, Slot};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::store::StoredObject;
 use slotdb_format::time::{Instant, Now};
 use slotdb_log::{LogError, ReaderEvent, WriterEvent};
 use slotdb_txn::Checkpoint;
 
 use crate::clock::LogClock;
-use crate::clock::period_check::PeriodCheck;
 use crate::election::access_watch::AccessWatch;
 use crate::election::leader_view::{LeaderHealth, LeaderView};
 use crate::election::task_failures::TaskFailures;
@@ -62,9 +61,6 @@ pub struct Node {
     advisor: Advisor,
     pub(crate) reads: Reads,
     pub(crate) clock: LogClock,
-    clock_reading: Option<StoredObject>,
-    /// `None` once this node has started a takeover, whose own batches would count as the last leader's.
-    period_check: Option<PeriodCheck>,
     timeouts: Timeouts,
     older_format: Option<OlderFormat>,
     peer_versions: PeerVersions,
@@ -77,15 +73,20 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(now: Now, config: NodeConfig, checkpoint: Checkpoint) -> Self {
+    /// `legacy_clock` counts only if `checkpoint` has cluster version 4.
+    pub fn new(now: Now, config: NodeConfig, checkpoint: Checkpoint, legacy_clock: LegacyClock) -> Self {
         let mut node = Self {
             started_at: now.instant,
             ran_at: now.instant,
             due_at: now.instant,
             role: Role::Follower(Box::new(Follower::new(now.instant, &config))),
-            clock: LogClock::new(now, config.store_clock, checkpoint.cursor.head.time),
-            clock_reading: None,
-            period_check: Some(PeriodCheck::default()),
+            clock: LogClock::new(
+                now,
+                config.store_clock,
+                legacy_clock,
+                checkpoint.cursor.head.time,
+                &checkpoint.catalog,
+            ),
             replica: Replica::new(now.instant, config.tuning.clone(), checkpoint),
             ingress: Ingress::new(&config),
             advisor: Advisor::default(),
@@ -109,11 +110,6 @@ impl Node {
     /// driver calls this at start-up with `decode_complete_below` of the lease.
     pub fn expect_slots_below(&mut self, slot_number: SlotNumber) {
         self.replica.reader.tail.expect_slots_below(slot_number);
-    }
-
-    /// The driver calls this at start-up with the object `clock-reading`.
-    pub fn set_clock_reading(&mut self, object: Option<StoredObject>) {
-        self.clock_reading = object;
     }
 
     pub fn handle_input(&mut self, now: Now, input: Input) {
@@ -146,7 +142,7 @@ impl Node {
     /// The state for `local` reads on other threads. `None` if the node has never been current, or serves no reads.
     pub fn get_read_view(&self) -> Option<ReadView> {
         let is_serving = !matches!(self.role, Role::Stopped) && self.older_format.is_none();
-        ReadView::new(&self.replica.state, self.replica.get_fresh_until(), self.clock).filter(|_| is_serving)
+        ReadView::new(&self.replica.state, self.replica.get_fresh_until(), &self.clock).filter(|_| is_serving)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -183,6 +179,7 @@ impl Node {
     fn run_due_work(&mut self, now: Now) -> Result<(), LogError> {
         let instant = now.instant;
         self.discount_own_stall(instant);
+        self.clock.observe_clocks(now);
         if let Role::Leader(_) = self.role {
             self.timeouts.set_put_latency(self.effects.store_latency.put.get_rising_hedge_delay());
         }
@@ -191,11 +188,6 @@ impl Node {
         self.answer_committed();
         self.update_older_format();
         self.handle_reader_events(instant);
-        let head_time = self.get_log_head().time;
-        // A leader's own batches would undo each correction of its estimate that exceeds the skew.
-        if !matches!(&self.role, Role::Leader(leader) if leader.has_reached_time(head_time)) {
-            self.clock.record_head(now, head_time);
-        }
         let checkpoint_position = self.replica.state.get_checkpoint().cursor.head.position;
         if self.replica.install_offered_checkpoint(!matches!(self.role, Role::Leader(_)), &mut self.effects) {
             self.ingress.handle_skipped_entries(instant);
@@ -203,6 +195,7 @@ impl Node {
         if self.replica.state.get_checkpoint().cursor.head.position > checkpoint_position {
             self.task_failures.record_new_checkpoint();
         }
+        self.update_clock(now);
         if let Role::Leader(leader) = &self.role
             && let Some(successor_address) = leader.find_unannounced_successor(instant, &self.timeouts)
         {
@@ -213,16 +206,6 @@ impl Node {
             self.seal_wait.run_due_work(instant, follower.get_leader_address().is_some(), &mut self.ingress.abort_list);
             let may_take_over =
                 !self.clock.is_provisional() && !self.seal_wait.is_waiting(instant, &self.ingress.abort_list);
-            follower.may_replace_lease = self.period_check.as_mut().is_none_or(|check| {
-                let is_due = follower.is_acquisition_due();
-                check.run_due_work(
-                    (instant, &mut self.clock),
-                    is_due,
-                    &self.replica,
-                    &mut self.reads,
-                    &mut self.effects,
-                )
-            });
             if let Some(plan) = follower.run_due_work(
                 instant,
                 (barrier_wait, self.ingress.get_pending_count() > 0, may_take_over),
@@ -235,8 +218,6 @@ impl Node {
                 let leader =
                     Leader::new(instant, &self.config, plan, credit_limit, &mut self.replica, &mut self.effects);
                 self.role = Role::Leader(Box::new(leader));
-                self.clock.start_leading();
-                self.period_check = None;
                 self.handle_leader_change(instant);
             } else if follower.take_relay_loss() {
                 self.ingress.forward_pending();
@@ -245,7 +226,6 @@ impl Node {
         self.raise_version_if_due(instant);
         self.run_role(now)?;
         self.reads.run_due_work((instant, &self.clock), &self.replica, &mut self.effects);
-        self.reads.lag_record.run_due_work(instant, &mut self.effects);
         let is_checkpointer = match &self.role {
             Role::Leader(leader) => leader.is_checkpointer(),
             Role::Follower(follower) => follower.is_checkpointer(),
@@ -258,6 +238,16 @@ impl Node {
         self.replica.log_time = if self.clock.is_provisional() { Default::default() } else { log_time };
         self.replica.run_due_work((instant, log_time), is_checkpointer, &mut self.effects);
         Ok(())
+    }
+
+    fn update_clock(&mut self, now: Now) {
+        let (head_time, catalog) = (self.get_log_head().time, self.replica.state.get_catalog());
+        let leader = if let Role::Leader(leader) = &self.role { Some(leader) } else { None };
+        self.clock.follow_log(now, (head_time, catalog), leader.is_some_and(|leader| leader.is_sequencing()));
+        // A leader's own batches would undo each correction of its estimate that exceeds the skew.
+        if !leader.is_some_and(|leader| leader.has_reached_time(head_time)) {
+            self.clock.raise_time(now.instant, head_time);
+        }
     }
 
     /// Passes this node's submissions and barrier requests to the leader, which may be itself.
@@ -334,7 +324,6 @@ impl Node {
                 ReaderEvent::SlotFound(slot) if **slot == Slot::Fence => self.seal_wait.record_fence(now),
                 ReaderEvent::SlotFound(_) | ReaderEvent::ReachedEnd { .. } | ReaderEvent::AwaitingCopy => {}
             }
-            self.period_check.iter_mut().for_each(|check| check.handle_reader_event(&event, &self.replica.reader));
             if let Role::Follower(follower) = &mut self.role {
                 follower.handle_reader_event(now, &event, &self.timeouts);
             }

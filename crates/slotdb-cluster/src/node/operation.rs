@@ -1,7 +1,7 @@
 //! The purpose of each store request and load in flight, by which its result finds the component that started it.
 
 use slotdb_format::ids::{IntentId, SlotNumber};
-use slotdb_format::store::{InboxName, ObjectName};
+use slotdb_format::store::InboxName;
 use slotdb_format::stored::abort_list::AbortList;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_log::{EpochTag, ReaderTag};
@@ -20,14 +20,6 @@ pub(crate) enum Operation {
     },
     LoadForIngress(IntentId),
     LoadWriterRecords,
-    ReadTimeLags {
-        sent_at: Instant,
-    },
-    WriteTimeLags,
-    ReadClockReading {
-        sent_at: Instant,
-    },
-    ReadLastSlot(SlotNumber),
     /// A probe of this node's own access to the store.
     CheckAccess {
         kind: ProbeKind,
@@ -48,7 +40,7 @@ pub(crate) struct CheckTag {
 
 #[derive(Clone, Copy)]
 pub(crate) enum LeaseTag {
-    Read { sent_at: Instant },
+    Read,
     Acquire,
 }
 
@@ -67,23 +59,7 @@ pub(crate) enum LeaderTag {
         kind: ProbeKind,
         sent_at: Instant,
     },
-    RenewLease {
-        sent_at: Instant,
-    },
-    /// Reads the modification time of the lease that was sent at `sent_at`.
-    SampleClock {
-        sent_at: Instant,
-    },
-    ProbeClock(ClockProbeTag),
-}
-
-/// `sent_at` is when the PUT was sent.
-#[derive(Clone, Copy)]
-pub(crate) enum ClockProbeTag {
-    Put { name: ObjectName, sent_at: Instant },
-    Get { name: ObjectName, sent_at: Instant },
-    Delete,
-    WriteReading,
+    RenewLease,
 }
 
 #[derive(Clone, Copy)]

@@ -23,7 +23,7 @@ use slotdb_format::ids::{ConnectionId, KeyspaceId, Position, RequestId};
 use slotdb_format::log::LogHead;
 use slotdb_format::model::{Consistency, InvalidInput, Query, QueryResult, ReadRequest, ReadResponse, WrittenHead};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::store::StoreResponse;
+use slotdb_format::stored::clock_log::ReadTimeError;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::Refusal;
 use slotdb_txn::{Snapshot, State};
@@ -31,7 +31,6 @@ use slotdb_txn::{Snapshot, State};
 use super::clock::LogClock;
 use super::replica::Replica;
 use super::{Output, ReadJob, ReadRetry};
-use crate::clock::lag_record::LagRecord;
 use crate::ingress::pacing::scale_to_commit_latency;
 use crate::node::effects::Effects;
 use crate::reads::purge_check::PurgeCheck;
@@ -72,9 +71,6 @@ pub(super) struct Reads {
     /// The latest log time that is due and that a read waits for, until the leader is told.
     awaited_time: Option<Timestamp>,
     advance_requested_at: Instant,
-    pub lag_record: LagRecord,
-    /// A read as of a time waits for [`crate::clock::period_check`].
-    pub needs_period_check: bool,
 }
 
 impl Reads {
@@ -119,19 +115,7 @@ impl Reads {
         // The estimate may have been corrected since the read arrived.
         read.received_log_time = log_time.add_offset_ms(-(wait.as_millis() as i64));
         let may_wait = wait < get_max_wait(&read);
-        let mut plan = plan_read((now, clock), &read, may_wait, replica);
-        if let (Consistency::AtTime(time), Plan::Execute(_) | Plan::ReadHistory) = (read.request.consistency, &plan) {
-            plan = match self.lag_record.get_lags(now, read.received_at).map(|lags| lags.check_time(time)) {
-                Some(Ok(())) => plan,
-                Some(Err(message)) => Plan::Reject(InvalidInput(message)),
-                None => Plan::Wait("it has not read the object time-lags"),
-            };
-        }
-        if let (Consistency::AtTime(time), Plan::Wait(_)) = (read.request.consistency, &plan) {
-            let head_time = replica.get_cursor().head.time;
-            self.needs_period_check |= time <= head_time && clock.may_be_unrecorded(time, head_time);
-        }
-        match plan {
+        match plan_read((now, clock), &read, may_wait, replica) {
             Plan::Reject(error) => effects.respond(read.connection_id, read.to_response(Err(error.into()))),
             Plan::Wait(_) if self.waiting.len() >= MAX_WAITING_READS => {
                 effects.counters.refusal_count += 1;
@@ -173,17 +157,6 @@ impl Reads {
                 });
             }
         }
-    }
-
-    pub fn handle_lag_response(
-        &mut self,
-        now: Instant,
-        sent_at: Instant,
-        response: StoreResponse,
-        effects: &mut Effects,
-    ) {
-        self.lag_record.handle_get_response(now, sent_at, response, effects);
-        self.last_scan = None;
     }
 
     /// How long the oldest read has waited for a barrier.
@@ -388,10 +361,13 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
             Plan::Wait("it is rebuilding the index from format 1")
         }
         _ if clock.is_provisional() => Plan::Wait("it does not know the present log time yet"),
-        Consistency::AtTime(_) if clock.get_reading(now).may_lag() => Plan::Wait(
-            "its clock or the store's is more than 2 s ahead of log time, so a time could select a later write; \
-             read at a position instead",
-        ),
+        Consistency::AtTime(time) if let Err(error) = clock.check_read_time(time, state.get_catalog()) => match error {
+            ReadTimeError::Invalid { .. } => Plan::Reject(InvalidInput(error.to_string())),
+            ReadTimeError::Unconfirmed { .. } => Plan::Wait(
+                "the leader's clock or the store's differs from log time by more than 2 s, so a time could select a \
+                 later write or omit an earlier one; read at a position instead",
+            ),
+        },
         Consistency::AtTime(time) if get_time_lead(read) > MAX_TIME_LEAD => Plan::Reject(InvalidInput(format!(
             "time {} is more than {} ms after the present log time, {}; both are in ms since the Unix epoch",
             time.0,
@@ -400,9 +376,6 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
         ))),
         _ if replica.get_cursor().head.time < read.min_time => {
             Plan::Wait("no leader has advanced the log to the time that the read needs")
-        }
-        Consistency::AtTime(time) if clock.may_be_unrecorded(time, replica.get_cursor().head.time) => {
-            Plan::Wait("no leader has checked whether log time was behind real time at the time of the read")
         }
         Consistency::AtTime(time) => plan_at(state.find_position_at(time)),
         Consistency::Local if !is_fresh => Plan::Wait(STALE),

@@ -14,7 +14,8 @@ pub struct ReadView {
     pub(crate) snapshot: Snapshot,
     catalog: Arc<Catalog>,
     fresh_until: Instant,
-    clock: LogClock,
+    /// The node's estimate of log time at `fresh_until`.
+    log_time: Timestamp,
 }
 
 /// A view's snapshot for one read.
@@ -26,10 +27,10 @@ pub struct LocalSnapshot {
 }
 
 impl ReadView {
-    pub(crate) fn new(state: &State, fresh_until: Option<Instant>, clock: LogClock) -> Option<Self> {
+    pub(crate) fn new(state: &State, fresh_until: Option<Instant>, clock: &LogClock) -> Option<Self> {
         let fresh_until = fresh_until.filter(|_| !clock.is_provisional())?;
         let (snapshot, catalog) = (state.get_snapshot(), state.get_catalog().clone());
-        Some(Self { fresh_until, snapshot, catalog, clock })
+        Some(Self { fresh_until, snapshot, catalog, log_time: clock.get_time(fresh_until) })
     }
 
     pub fn get_catalog(&self) -> &Arc<Catalog> {
@@ -56,7 +57,7 @@ impl ReadView {
         (is_local && is_usable && !is_index_rebuilding(request, &self.catalog)).then(|| LocalSnapshot {
             snapshot: self.snapshot.clone(),
             found_at: now,
-            log_time: self.clock.get_time(now),
+            log_time: self.log_time.add_offset_ms(-((self.fresh_until - now).as_millis() as i64)),
         })
     }
 }

@@ -10,5 +10,4 @@ mod resume_record;
 mod script;
 mod seals;
 mod skipped_entries;
-mod unrecorded_periods;
 mod upgrades;

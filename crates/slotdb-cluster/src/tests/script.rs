@@ -91,15 +91,16 @@ impl Script {
         let config = NodeConfig {
             node_id: NodeId(1),
             address: OWN_ADDRESS.to_owned(),
+            started_at: now.instant - Duration::from_millis(startup_ms),
             store_clock: slotdb_format::time::StoreClockSample {
-                sent_at: now.instant - Duration::from_millis(startup_ms),
+                sent_at: now.instant,
                 answered_at: now.instant,
                 store_time: now.wall_clock,
             },
             tuning,
         };
         Self {
-            node: Node::new(now, config, Checkpoint::empty()),
+            node: Node::new(now, config, Checkpoint::empty(), Default::default()),
             time_ms: START_MS,
             peers: BTreeMap::new(),
             links: BTreeMap::new(),
@@ -224,6 +225,12 @@ impl Script {
         let due: Vec<_> = self.requests.extract_if(.., |(due_ms, ..)| *due_ms <= self.time_ms).collect();
         for (_, operation_id, request) in due {
             let response = self.execute_request(request);
+            if response != StoreResponse::Failed {
+                let Now { instant, wall_clock: store_time } = self.get_now();
+                let sample =
+                    slotdb_format::time::StoreClockSample { sent_at: instant, answered_at: instant, store_time };
+                self.give_input(Input::StoreClock(sample));
+            }
             self.give_input(Input::Store { operation_id, response });
         }
         self.node.handle_timeout(self.get_now());

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use slotdb_cluster::{Input, Node};
-use slotdb_format::time::{Instant, Now};
+use slotdb_format::time::{Instant, Now, StoreClockSample};
 use slotdb_format::wire::NodeRole;
 
 use crate::checkpoints::Checkpoints;
@@ -30,6 +30,8 @@ const CLOCK_INTERVAL_EVENTS: usize = 16;
 pub struct Reactor {
     context: Arc<Context>,
     clock: Clock,
+    /// The last sample that the node was given.
+    store_clock: Option<StoreClockSample>,
     /// Dropped before `node`, so that connections close without waiting for the state to be freed.
     outputs: Outputs,
     node: Node,
@@ -38,7 +40,14 @@ pub struct Reactor {
 
 impl Reactor {
     pub fn new(context: Arc<Context>, clock: Clock, node: Node, checkpoints: Checkpoints) -> Self {
-        Self { outputs: Outputs::new(context.clone(), checkpoints), context, clock, node, role: NodeRole::default() }
+        Self {
+            outputs: Outputs::new(context.clone(), checkpoints),
+            context,
+            clock,
+            store_clock: None,
+            node,
+            role: NodeRole::default(),
+        }
     }
 
     /// Returns after [`Context::stop`].
@@ -47,6 +56,9 @@ impl Reactor {
         let mut deadline = self.advance_node();
         while self.context.inputs.take_events(&mut queues, convert_deadline(deadline)) {
             let woken_at = std::time::Instant::now();
+            if !queues.completions.is_empty() {
+                self.sample_store_clock();
+            }
             self.handle_queue(&mut queues.completions);
             self.handle_queue(&mut queues.peers);
             if queues.clients.len() > CLOCK_INTERVAL_EVENTS {
@@ -62,6 +74,13 @@ impl Reactor {
             self.context.log_position.store(self.node.get_log_head().position.0, Ordering::Relaxed);
             self.handle_role_change();
             self.context.statistics.node_thread_busy.add_duration(woken_at.elapsed());
+        }
+    }
+
+    fn sample_store_clock(&mut self) {
+        let sample = self.context.options.bucket.get_clock_sample();
+        if let Some(sample) = sample.filter(|sample| self.store_clock.replace(*sample) != Some(*sample)) {
+            self.node.handle_input(self.clock.get_now(), Input::StoreClock(sample));
         }
     }
 

@@ -19,6 +19,7 @@ use slotdb_format::limits::MAX_TABLES;
 use slotdb_format::log::{Effect, StateKey};
 use slotdb_format::model::{IndexBuildInfo, Insert, InvalidInput, Key, Name, TableInfo};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::stored::clock_log::ClockLog;
 use slotdb_format::stored::state::{StoredConflict, StoredTableOptions};
 use slotdb_format::writer_day::WriterDay;
 use slotdb_lsm::RangeTombstones;
@@ -30,6 +31,7 @@ use crate::catalog::index::{Index, IndexStatus};
 pub(super) const DROP_KEY: &[u8] = &[0xFF];
 pub(super) const PURGE_KEY: &[u8] = &[0xFE];
 pub(super) const WRITER_DAY_KEY: &[u8] = &[0xFD];
+pub(super) const CLOCK_LOG_KEY: &[u8] = &[0xFB];
 
 /// The part of the state that is always in memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +55,7 @@ pub struct Catalog {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogExtension {
     cluster_version: ClusterVersion,
+    clock_log: ClockLog,
 }
 
 /// The layout of a catalog in a checkpoint. The position is the last purge's.
@@ -114,6 +117,10 @@ impl Catalog {
     /// A feature that an earlier release would misread tests this, and nothing else.
     pub fn get_cluster_version(&self) -> ClusterVersion {
         self.extension.cluster_version
+    }
+
+    pub fn get_clock_log(&self) -> &ClockLog {
+        &self.extension.clock_log
     }
 
     pub fn get_extension(&self) -> &CatalogExtension {
@@ -201,6 +208,7 @@ impl Catalog {
             (CATALOG, PURGE_KEY, Some(value)) => self.raise_purge_position(decode_stored_value(value)),
             (CATALOG, WRITER_DAY_KEY, Some(value)) => self.first_writer_day = decode_stored_value(value),
             (CATALOG, CLUSTER_VERSION_KEY, Some(value)) => self.extension.cluster_version = decode_stored_value(value),
+            (CATALOG, CLOCK_LOG_KEY, Some(value)) => self.extension.clock_log = decode_stored_value(value),
             (CATALOG, DROP_KEY, Some(value)) => {
                 let (name, position): (Name, _) = decode_stored_value(value);
                 if let Some(table) = self.remove_table(&name) {

@@ -14,7 +14,7 @@ use slotdb_format::wire::SubmissionGroup;
 use super::cost::CostClock;
 use super::preparation::PreparedGroup;
 use super::queued::QueuedSubmission;
-use crate::sequencer::JsonMemo;
+use crate::sequencer::{JsonMemo, LeaderClock};
 use crate::{LoadRequest, LoadedRecords, Sequencer, StateView};
 
 /// The node's commands must arrive in order.
@@ -50,10 +50,11 @@ pub enum Command {
         /// Pauses index builds until a checkpoint frees memory. A follower's lag must not, since it may never end.
         is_memory_low: bool,
     },
-    /// `time` is the leader's log time. A read waits for an entry at `awaited_time` or later.
+    /// `time` is the leader's log time, and `clock` describes it. A read waits for an entry at `awaited_time` or later.
     AdvanceTime {
         time: Timestamp,
         awaited_time: Timestamp,
+        clock: LeaderClock,
     },
     /// See [`Sequencer::raise_cluster_version`]. It follows `Start`.
     RaiseClusterVersion(ClusterVersion),

@@ -34,6 +34,7 @@ pub use self::limits::SchedulerLimits;
 use self::queues::Queues;
 pub use self::usage::PipelineStatus;
 use crate::Sequencer;
+pub use crate::sequencer::LeaderClock;
 
 pub struct Scheduler {
     /// `None` until [`Command::Start`].

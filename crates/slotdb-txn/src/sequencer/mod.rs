@@ -7,6 +7,7 @@
 mod allocation;
 mod background;
 mod budget;
+mod clock_record;
 mod field_cache;
 mod idempotency;
 mod indexed_row;
@@ -38,6 +39,7 @@ use slotdb_format::time::Timestamp;
 pub use self::background::BackgroundStep;
 use self::background::{BackgroundWork, find_queue_time};
 pub(crate) use self::budget::{Deferral, EvaluationBudget};
+pub use self::clock_record::LeaderClock;
 use self::field_cache::FieldCache;
 use self::json_evaluator::JsonEvaluator;
 pub(crate) use self::json_evaluator::JsonMemo;

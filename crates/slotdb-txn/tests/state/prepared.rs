@@ -42,7 +42,8 @@ impl Scenario {
     }
 
     fn send_command(&mut self, command: Command) {
-        let advance_time = Command::AdvanceTime { time: self.time, awaited_time: Timestamp(0) };
+        let advance_time =
+            Command::AdvanceTime { time: self.time, awaited_time: Timestamp(0), clock: Default::default() };
         self.send_input(SchedulerInput::Commands(vec![advance_time, command]));
     }
 

@@ -45,7 +45,11 @@ impl Scenario {
             jobs,
             batches,
         };
-        scenario.send_command(Command::AdvanceTime { time: database.time, awaited_time: Timestamp(0) });
+        scenario.send_command(Command::AdvanceTime {
+            time: database.time,
+            awaited_time: Timestamp(0),
+            clock: Default::default(),
+        });
         scenario.send_command(Command::FinishSearch { started_at: Instant::NEVER, has_damaged_object: false });
         scenario.send_command(Command::Start {
             sequencer: Box::new(Sequencer::new(&scenario.state)),
@@ -220,7 +224,7 @@ fn submission_does_not_get_the_log_time_of_a_stalled_batch() {
     let mut scenario = Scenario::start_with_limits(database, limits);
     for (writer, elapsed_ms) in [(1, 0), (2, 40), (3, 800)] {
         let time = start_time.add_offset_ms(elapsed_ms);
-        scenario.send_command(Command::AdvanceTime { time, awaited_time: Timestamp(0) });
+        scenario.send_command(Command::AdvanceTime { time, awaited_time: Timestamp(0), clock: Default::default() });
         scenario.submit(None, [(writer, 0, write_rows([create_seat(writer as i64, "1", Some(1000))]))]);
     }
     assert_eq!([scenario.close_batch(), scenario.close_batch()], [vec![1, 2], vec![3]]);
@@ -428,7 +432,7 @@ fn purge_follows_the_removal_of_the_rows_that_had_expired_at_its_arrival() {
     database.commit(write_rows([create_seat(1000, "1", Some(60_000))]));
     let time = database.time + Duration::from_secs(2);
     let mut scenario = Scenario::start(database);
-    scenario.send_command(Command::AdvanceTime { time, awaited_time: Timestamp(0) });
+    scenario.send_command(Command::AdvanceTime { time, awaited_time: Timestamp(0), clock: Default::default() });
     scenario.submit(None, [(1, 0, Operation::Purge { position: None })]);
     let (keyspace, mut removal_count) = (scenario.state.get_catalog().find_keyspace(&"seats".into(), None).unwrap(), 0);
     for _ in 0..100 {

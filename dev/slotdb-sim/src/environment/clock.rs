@@ -27,7 +27,8 @@ impl Clock {
     }
 
     pub fn read(&self, true_time: Instant) -> Now {
-        let elapsed = u128::from(true_time.0 - self.anchor.0.0) * u128::from(self.rate_ppm) / PARTS_PER_MILLION;
+        let elapsed =
+            u128::from(true_time.0.saturating_sub(self.anchor.0.0)) * u128::from(self.rate_ppm) / PARTS_PER_MILLION;
         Now {
             instant: Instant(self.anchor.1.0 + elapsed as u64),
             wall_clock: Timestamp(get_true_timestamp(true_time).0.saturating_add_signed(self.wall_offset_ms)),
@@ -44,6 +45,11 @@ impl Clock {
     pub fn set_rate(&mut self, true_time: Instant, rate_ppm: u64) {
         self.anchor = (true_time, self.read(true_time).instant);
         self.rate_ppm = rate_ppm;
+    }
+
+    /// The monotonic clock keeps its reading from `true_time` until `resumed_at`.
+    pub fn stop_until(&mut self, true_time: Instant, resumed_at: Instant) {
+        self.anchor = (resumed_at, self.read(true_time).instant);
     }
 
     /// The monotonic clock gets an origin that is unrelated to the previous one.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use slotdb_format::ids::NodeId;
-use slotdb_format::time::{Instant, MAX_CLOCK_SAMPLE_DURATION, StoreClockSample, Timestamp};
+use slotdb_format::time::{Instant, StoreClockSample, Timestamp};
 
 use super::zones::Zones;
 use super::{Bucket, BucketChange, Command, CommandResult, Event, EventQueue, Random, get_true_timestamp};
@@ -72,10 +72,12 @@ pub struct Store {
     pub is_listing_ordered: bool,
     /// How far the store's clock is ahead of true time.
     pub clock_offset_ms: i64,
+    /// The `Date` of each response that is on its way, by node and call number.
+    pub response_dates: BTreeMap<(usize, u64), Timestamp>,
 }
 
 impl Store {
-    /// As in a `Last-Modified` header, the reading is rounded down to a second.
+    /// As in a `Date` or `Last-Modified` header, the reading is rounded down to a second.
     pub fn read_clock(&self, true_time: Instant) -> Timestamp {
         Timestamp(get_true_timestamp(true_time).add_offset_ms(self.clock_offset_ms).0 / 1000 * 1000)
     }
@@ -83,8 +85,7 @@ impl Store {
     /// The result of a start-up probe that ends at `true_time`, or `answered_at` on the node's clock. One node in
     /// four has a slow probe, whose object was written at its start.
     pub fn sample_clock(&self, true_time: Instant, answered_at: Instant, node_id: NodeId) -> StoreClockSample {
-        let max_duration_ms =
-            if node_id.0.is_multiple_of(4) { MAX_CLOCK_SAMPLE_DURATION.as_millis() as u64 } else { 1 };
+        let max_duration_ms = if node_id.0.is_multiple_of(4) { 3000 } else { 1 };
         let duration =
             Duration::from_millis(node_id.0 as u64 % max_duration_ms).min(true_time.min(answered_at) - Instant(0));
         StoreClockSample {
@@ -165,6 +166,7 @@ impl Store {
             result = CommandResult::Failed;
         }
         if let Some(call_id) = call.call_id {
+            self.response_dates.insert((call_id.node_index, call_id.number), self.read_clock(queue.get_time()));
             queue.schedule_after(delay, Event::CompleteCommand { call_id, result });
         }
         changes

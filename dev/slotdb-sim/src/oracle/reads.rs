@@ -104,6 +104,7 @@ impl Oracle {
                 // Only a later entry makes the result repeatable.
                 let is_last = position < tables.get_position() && tables.get_time(position.next()) > time;
                 require!(response.time <= time && is_last, SnapshotRead, "{read:?} returned {response:?}");
+                self.time_model.check_accepted_time(time)?;
             }
         }
         Ok(())

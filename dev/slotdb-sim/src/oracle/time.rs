@@ -12,9 +12,9 @@ use crate::environment::get_true_timestamp;
 const MAX_EXPIRY_DELAY_MS: i64 = 500;
 const ROUNDING_ERROR_MS: i64 = 100;
 const STORE_RESOLUTION_MS: i64 = 1000;
-/// A starting node ignores a clock that is more than this behind its reading in the lease.
+/// A starting node ignores a clock that is more than this behind its last reading.
 const MAX_SKEW_MS: i64 = 2000;
-/// Log time runs up to 1 ms in this many slow or fast while it is ahead of both clocks or behind them.
+/// Log time runs up to 1 ms in this many slow while it is ahead of both clocks.
 const SLEW_DIVISOR: i64 = 100;
 /// A node takes a difference of up to 1 ms in this many from its monotonic clock for a wrong rate of that clock.
 const MAX_DRIFT_DIVISOR: i64 = 8;
@@ -38,8 +38,14 @@ struct PreviousOffset {
 pub struct TimeModel {
     /// Every clock that has been wrong in this run.
     wrong_clocks: BTreeSet<ClockId>,
-    /// Every offset that the store's clock has been set to, with the time of that step, in order.
-    store_steps: Vec<(Instant, i64)>,
+    /// When the first of them became wrong.
+    first_fault_at: Option<Instant>,
+    /// Every offset that the store's clock has had, besides 0.
+    store_offsets_ms: BTreeSet<i64>,
+    /// The sum of the steps of all clocks.
+    common_step_ms: i64,
+    /// Each batch's log time and commit time, and the latest start of a write up to it.
+    batches: Vec<(Timestamp, Instant, Instant)>,
     /// How far log time started ahead of true time. It is 0 unless the store's clock was wrong by then.
     origin_offset_ms: Option<i64>,
     /// The widest sample of the store's clock before the first batch.
@@ -50,18 +56,14 @@ pub struct TimeModel {
 }
 
 impl TimeModel {
-    pub fn record_wrong_clock(&mut self, clock_id: ClockId) {
+    pub fn record_wrong_clock(&mut self, now: Instant, clock_id: ClockId) {
         self.wrong_clocks.insert(clock_id);
-    }
-
-    /// Whether any clock has been wrong in this run. A step of all clocks shows only in `origin_offset_ms`.
-    pub fn has_wrong_clock(&self) -> bool {
-        !self.wrong_clocks.is_empty() || self.origin_offset_ms.is_some_and(|offset_ms| offset_ms != 0)
+        self.first_fault_at.get_or_insert(now);
     }
 
     pub fn record_store_offset(&mut self, now: Instant, offset_ms: i64) {
-        self.record_wrong_clock(ClockId::Store);
-        self.store_steps.push((now, offset_ms));
+        self.record_wrong_clock(now, ClockId::Store);
+        self.store_offsets_ms.insert(offset_ms);
         let previous_ms = std::mem::replace(&mut self.store_offset_ms, offset_ms);
         if previous_ms != offset_ms && self.has_node_started {
             self.previous_offsets.push(PreviousOffset { offset_ms: previous_ms, missed_downtime_ms: 0 });
@@ -70,6 +72,7 @@ impl TimeModel {
 
     /// No node can distinguish a step of all clocks from the passing of time.
     pub fn record_common_step(&mut self, step_ms: i64) {
+        self.common_step_ms += step_ms;
         self.origin_offset_ms = self.origin_offset_ms.map(|offset_ms| offset_ms + step_ms);
     }
 
@@ -115,7 +118,7 @@ impl TimeModel {
         if self.origin_offset_ms.is_none() {
             // The first batch may have been in flight for long, so its offset is only a lower bound of the origin's.
             let offset_ms = time.get_offset_ms(get_true_timestamp(now));
-            let origins_ms = self.store_steps.iter().map(|&(_, offset_ms)| offset_ms).chain([0]);
+            let origins_ms = self.store_offsets_ms.iter().copied().chain([0]);
             let possible_ms = origins_ms.filter(|origin_ms| offset_ms - origin_ms <= self.get_max_error_ms());
             self.origin_offset_ms = possible_ms.min_by_key(|origin_ms| origin_ms.abs_diff(offset_ms)).or(Some(0));
         }
@@ -126,17 +129,35 @@ impl TimeModel {
 
     /// Whether no leader's clock may have shown `time` by `instant`.
     pub(super) fn is_ahead(&self, instant: Instant, time: Timestamp) -> bool {
-        -self.get_lag_ms(instant, time) > self.get_max_error_ms() + self.get_max_slew_ms(instant)
+        -self.get_lag_ms(instant, time) > self.get_max_error_ms()
     }
 
-    /// A log time that began far behind true time gains 1% while the store's clock is ahead of it, until they match.
-    fn get_max_slew_ms(&self, instant: Instant) -> i64 {
-        let Some(origin_ms) = self.origin_offset_ms.filter(|offset_ms| *offset_ms < -MAX_SKEW_MS) else { return 0 };
-        let end_times = self.store_steps.iter().skip(1).map(|&(stepped_at, _)| stepped_at).chain([instant]);
-        self.store_steps.iter().zip(end_times).fold(0, |slew_ms, (&(stepped_at, offset_ms), ended_at)| {
-            let duration_ms = get_elapsed_ms(ended_at.min(instant)) - get_elapsed_ms(stepped_at);
-            (slew_ms + duration_ms / SLEW_DIVISOR).min(offset_ms - origin_ms).max(slew_ms)
-        })
+    /// `last_started_at` is the latest start of a write in the batch.
+    pub(super) fn record_batch(&mut self, now: Instant, time: Timestamp, last_started_at: Instant) {
+        let earlier_started_at = self.batches.last().map_or(Instant(0), |(.., started_at)| *started_at);
+        self.batches.push((time, now, last_started_at.max(earlier_started_at)));
+    }
+
+    /// A read as of `time` has succeeded. As a real time, it must select the writes around that time.
+    pub(super) fn check_accepted_time(&self, time: Timestamp) -> CheckResult {
+        let max_error_ms = self.get_max_error_ms() + self.common_step_ms;
+        let (selected, omitted) = self.batches.split_at(self.batches.partition_point(|batch| batch.0 <= time));
+        if let Some((.., started_at)) = selected.last() {
+            let error_ms = get_true_timestamp(*started_at).get_offset_ms(time);
+            require!(error_ms <= max_error_ms, Expiry, "{time:?} selects a write that started {error_ms} ms later");
+        }
+        if let Some((_, committed_at, _)) = omitted.first() {
+            let error_ms = time.get_offset_ms(get_true_timestamp(*committed_at));
+            require!(error_ms <= max_error_ms, Expiry, "{time:?} omits a batch that committed {error_ms} ms earlier");
+        }
+        Ok(())
+    }
+
+    /// A read as of `time` was refused for the leader's clocks. One of them must have been wrong by then.
+    pub fn check_refused_time(&self, time: Timestamp) -> CheckResult {
+        let is_after_fault = |fault_at| self.get_lag_ms(fault_at, time) <= self.get_max_lag_ms(fault_at);
+        require!(self.first_fault_at.is_some_and(is_after_fault), Expiry, "no clock was wrong at the refused {time:?}");
+        Ok(())
     }
 
     /// `time` is that of a batch that was started at `started_at` or later.
@@ -225,31 +246,6 @@ mod tests {
         assert_max_lag(4000, &[3000], None, 5000);
         assert_max_lag(-86_400_000, &[3000], None, 5000);
         assert_max_lag(-4000, &[3000], None, 8100);
-    }
-
-    #[test]
-    fn only_a_corrected_clock_that_began_behind_raises_the_lead_limit() {
-        const DAY_MS: i64 = 86_400_000;
-        for (origin_ms, steps, expected_ms) in [
-            (-DAY_MS, &[(0, 0)][..], 5600),
-            (-DAY_MS, &[(40, 0)], 5200),
-            (-DAY_MS, &[(10, 0), (20, -DAY_MS), (50, 0), (70, -DAY_MS)], 5200),
-            (-DAY_MS, &[(0, 300 - DAY_MS)], 5300),
-            (-DAY_MS, &[(0, -2 * DAY_MS)], 5000),
-            (-DAY_MS, &[(70, 0)], 5000),
-            (-DAY_MS, &[], 5000),
-            (DAY_MS, &[(0, 0)], 5000),
-            (-2000, &[(0, 0)], 5000),
-        ] {
-            let mut model = TimeModel::default();
-            model.record_store_offset(Instant(0), origin_ms);
-            model.check_batch_time(Instant(0), get_true_timestamp(Instant(0)).add_offset_ms(origin_ms)).unwrap();
-            for &(seconds, offset_ms) in steps {
-                model.record_store_offset(Instant(seconds * 1_000_000), offset_ms);
-            }
-            let is_ahead = |lead_ms| model.is_ahead(NOW, get_true_timestamp(NOW).add_offset_ms(origin_ms + lead_ms));
-            assert_eq!([expected_ms, expected_ms + 1].map(is_ahead), [false, true], "{origin_ms} {steps:?}");
-        }
     }
 
     #[test]

@@ -13,9 +13,10 @@ use slotdb_format::time::Instant;
 
 use super::Context;
 use crate::environment::{Host, Packet, SocketId, Timer, get_true_timestamp};
-use crate::oracle::{CheckResult, Session, StartedRead, fail, require};
+use crate::oracle::{CheckResult, Session, StartedRead, fail};
 use crate::workload::{Continuation, Step, Workload};
 
+const REFUSED_TIME_TEXT: &str = "could select a later write";
 /// The delay before a step that must succeed is tried again.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -250,6 +251,11 @@ impl ClientProcess {
             }
             // The index may not be built yet.
             (Expectation::Read(StartedRead { query: Query::Scan { index: Some(_), .. }, .. }), Err(_)) => Ok(()),
+            (Expectation::Read(StartedRead { consistency: Consistency::AtTime(time), .. }), Err(error))
+                if error.to_string().contains(REFUSED_TIME_TEXT) =>
+            {
+                oracle.time_model.check_refused_time(*time)
+            }
             // The time may be too far ahead of a node whose clock is wrong.
             (Expectation::Read(StartedRead { consistency: Consistency::AtTime(_), .. }), Err(_)) => Ok(()),
             (Expectation::Read(read), Err(ClientError::InvalidInput(_))) if oracle.may_lack_table(read) => Ok(()),
@@ -274,13 +280,8 @@ impl ClientProcess {
         {
             return Ok(());
         }
-        // No retry can read a time within a recorded lag.
-        if matches!(&result, Err(ClientError::InvalidInput(error)) if error.0.contains("log time was behind")) {
-            require!(
-                context.oracle.time_model.has_wrong_clock(),
-                Expiry,
-                "no clock was wrong, but a read got {result:?}"
-            );
+        // No retry can read a time that the clocks make invalid, and `check_refused_time` has accepted that.
+        if matches!(&result, Err(error) if error.to_string().contains(REFUSED_TIME_TEXT)) {
             return Ok(());
         }
         let delay = if result.is_err() { RETRY_DELAY } else { context.environment.random.draw_duration(0..=5) };

@@ -10,9 +10,10 @@ use slotdb_cluster::{CloseCause, Input, Node, NodeConfig, NodeTuning, OperationI
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::get_format_version;
 use slotdb_format::ids::{ConnectionId, NodeId};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, StoreRequest};
-use slotdb_format::stored::lease::{decode_renewed_at, find_preceding_slot, raise_store_time};
-use slotdb_format::time::Instant;
+use slotdb_format::stored::lease::decode_renewed_at;
+use slotdb_format::time::{Instant, StoreClockSample};
 use slotdb_format::wire::{ClientResponse, NodeRole, NodeStatus};
 use slotdb_log::ZonalPolicy;
 
@@ -55,7 +56,8 @@ struct Process {
     tasks: Tasks,
     next_poll_time: Instant,
     endpoints: BTreeMap<SocketId, Endpoint>,
-    waiters: BTreeMap<u64, Waiter>,
+    /// Each with the time at which its command was sent, on the machine's clock.
+    waiters: BTreeMap<u64, (Waiter, Instant)>,
     unsent_commands: VecDeque<(Command, Waiter)>,
     /// Results that arrived during a pause.
     unread_results: Vec<(u64, CommandResult)>,
@@ -106,6 +108,14 @@ impl Machine {
     pub fn pause_process(&mut self, duration: Duration, context: &mut Context) {
         self.inactive_until = context.environment.get_time() + duration;
         self.timer.set_deadline(self.inactive_until, &mut context.environment);
+    }
+
+    /// As [`Self::pause_process`]. With `stops_monotonic_clock`, only the wall clock shows the suspension.
+    pub fn suspend_machine(&mut self, duration: Duration, stops_monotonic_clock: bool, context: &mut Context) {
+        self.pause_process(duration, context);
+        if stops_monotonic_clock || is_planted(PlantedBug::ClockStopsInSuspension) {
+            self.clock.stop_until(context.environment.get_time(), self.inactive_until);
+        }
     }
 
     /// Without `closes_sockets`, as in a power loss, a peer learns nothing until the machine is back.
@@ -213,16 +223,27 @@ impl Machine {
             self.set_max_cluster_version(ClusterVersion::LATEST);
             return self.kill_process(Duration::from_millis(200), true, context);
         }
-        match process.waiters.remove(&call_number) {
-            Some(Waiter::Node(operation_id)) => {
+        let date = context.environment.store.response_dates.remove(&(self.index, call_number));
+        let Some((waiter, sent_at)) = process.waiters.remove(&call_number) else { return };
+        // A failure may be a timeout, which has no `Date`.
+        if let (Some(store_time), Some(node), false) =
+            (date, &mut process.node, matches!(result, CommandResult::Failed))
+        {
+            let now = self.clock.read(context.environment.get_time());
+            node.handle_input(
+                now,
+                Input::StoreClock(StoreClockSample { sent_at, answered_at: now.instant, store_time }),
+            );
+        }
+        match waiter {
+            Waiter::Node(operation_id) => {
                 self.handle_input(Input::Store { operation_id, response: result.into() }, context)
             }
-            Some(Waiter::Task(sender)) => {
+            Waiter::Task(sender) => {
                 // The task may have been cancelled.
                 sender.send(result).ok();
                 self.schedule_work(context);
             }
-            None => {}
         }
     }
 
@@ -345,25 +366,18 @@ impl Machine {
                 (Some(node), input) => node.handle_input(now, input),
                 (None, Input::Checkpoint(checkpoint)) => {
                     let node_id = NodeId(context.environment.random.draw_id());
+                    let store_clock = context.environment.store.sample_clock(true_time, now.instant, node_id);
                     let config = NodeConfig {
                         node_id,
                         address: self.index.to_string(),
-                        store_clock: context.environment.store.sample_clock(true_time, now.instant, node_id),
+                        started_at: store_clock.sent_at,
+                        store_clock,
                         tuning: NodeTuning { max_cluster_version: process.max_version, ..self.settings.tuning.clone() },
                     };
                     let lease = context.environment.store.bucket.get_bytes(&ObjectName::Lease.to_string());
                     let renewed_at = lease.and_then(|bytes| decode_renewed_at(bytes));
                     context.oracle.time_model.record_node_start(true_time, self.index, config.store_clock, renewed_at);
-                    let node = process.node.insert(Box::new(Node::new(now, config, checkpoint)));
-                    let get_object = |name: ObjectName| context.environment.store.bucket.get_object(&name.to_string());
-                    let mut clock_reading = get_object(ObjectName::ClockReading).cloned();
-                    if let Some(object) = &mut clock_reading
-                        && let Some(slot_number) = find_preceding_slot(object)
-                        && let Some(slot) = get_object(ObjectName::Slot(slot_number))
-                    {
-                        raise_store_time(object, slot_number, slot);
-                    }
-                    node.set_clock_reading(clock_reading);
+                    process.node = Some(Box::new(Node::new(now, config, checkpoint, Default::default())));
                 }
                 (None, _) => unreachable!("only a checkpoint is opened before the node starts"),
             }
@@ -392,7 +406,7 @@ impl Machine {
             self.call_count += 1;
             let is_retried = matches!(waiter, Waiter::Task(_)) && command.get_zonal_bucket_id().is_none();
             let retry_policy = if is_retried { RetryPolicy::Backoff } else { RetryPolicy::SingleAttempt };
-            process.waiters.insert(self.call_count, waiter);
+            process.waiters.insert(self.call_count, (waiter, self.clock.read(context.environment.get_time()).instant));
             let call_id = StoreCallId { node_index: self.index, number: self.call_count };
             context.environment.send_command(call_id, command, retry_policy);
             match trigger {

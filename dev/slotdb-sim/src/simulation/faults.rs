@@ -37,6 +37,12 @@ pub enum NodeFault {
         closes_sockets: bool,
     },
     Pause(Duration),
+    /// A pause of the whole machine. A hypervisor may stop even the clock that counts a suspension, which breaks the
+    /// staleness bound of `local` reads but must not shorten a TTL.
+    Suspend {
+        duration: Duration,
+        stops_monotonic_clock: bool,
+    },
     /// A graceful shutdown and a restart.
     Shutdown,
     /// The release with which the node next starts.
@@ -131,7 +137,8 @@ pub(super) fn draw_faults(
             Fault::Node(wide_target, NodeFault::Kill { downtime: duration / 2, closes_sockets: random.draw_bool(0.6) }),
             None,
         ),
-        1 | 2 => (Fault::Node(target, NodeFault::Pause(duration)), None),
+        1 => (Fault::Node(target, NodeFault::Pause(duration)), None),
+        2 => (Fault::Node(target, NodeFault::Suspend { duration, stops_monotonic_clock: false }), None),
         3 => (Fault::Node(target, NodeFault::Shutdown), None),
         4 | 5 => {
             let (blocks_incoming, blocks_outgoing) =
@@ -327,6 +334,9 @@ impl Simulation {
         match fault {
             NodeFault::Kill { downtime, closes_sockets } => machine.kill_process(downtime, closes_sockets, context),
             NodeFault::Pause(duration) => machine.pause_process(duration, context),
+            NodeFault::Suspend { duration, stops_monotonic_clock } => {
+                machine.suspend_machine(duration, stops_monotonic_clock, context)
+            }
             NodeFault::Shutdown => machine.request_shutdown(context),
             NodeFault::Partition { blocks_incoming, blocks_outgoing, includes_clients } => {
                 let clients = (0..client_count).map(Host::Client).filter(|_| includes_clients);
@@ -365,11 +375,14 @@ impl Simulation {
             }
             NodeFault::DelayStore(delay) => _ = context.environment.store.link_delays.insert(node_index, delay),
             NodeFault::SetWallClockOffset { offset_ms } => {
-                context.oracle.time_model.record_wrong_clock(ClockId::Wall(node_index));
+                context.oracle.time_model.record_wrong_clock(context.environment.get_time(), ClockId::Wall(node_index));
                 machine.clock.set_wall_offset(offset_ms);
             }
             NodeFault::SetClockRate { rate_ppm } => {
-                context.oracle.time_model.record_wrong_clock(ClockId::Monotonic(node_index));
+                context
+                    .oracle
+                    .time_model
+                    .record_wrong_clock(context.environment.get_time(), ClockId::Monotonic(node_index));
                 machine.clock.set_rate(context.environment.get_time(), rate_ppm);
             }
         }

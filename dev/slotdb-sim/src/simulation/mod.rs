@@ -78,6 +78,7 @@ impl Simulation {
                 put_losing_nodes: Default::default(),
                 link_delays: Default::default(),
                 clock_offset_ms: 0,
+                response_dates: Default::default(),
                 put_latency_ms: scenario.put_latency_ms,
                 is_listing_ordered: scenario.is_listing_ordered,
             },

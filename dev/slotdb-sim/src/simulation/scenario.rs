@@ -133,7 +133,9 @@ impl Scenario {
         self.clients.iter_mut().for_each(|client| client.max_interval_ms *= u64::from(FACTOR));
         for (time, fault) in &mut self.faults {
             *time *= FACTOR;
-            if let Fault::Node(_, NodeFault::Pause(duration)) | Fault::Arm(Trigger { duration, .. }) = fault {
+            if let Fault::Node(_, NodeFault::Pause(duration) | NodeFault::Suspend { duration, .. })
+            | Fault::Arm(Trigger { duration, .. }) = fault
+            {
                 *duration *= FACTOR;
             }
         }

@@ -170,7 +170,8 @@ fn run_discarded_verdict(seed: u64) -> CheckResult {
     for fault in [PARTITION, NodeFault::DisconnectStore] {
         simulation.inject_fault(Fault::Node(Target::Node(follower_index), fault));
     }
-    simulation.run_for(SECOND)?;
+    // A verdict's retention counts from its first checkpoint, and that follower may have had the duty.
+    simulation.run_for(3 * SECOND)?;
     simulation.inject_fault(Fault::StepAllClocks { step_ms: 2 * DAY_MS });
     for order_id in 2..30 {
         simulation.run_scripts([leader_index], |_| vec![create_order(order_id, 0, Route::Log)])?;

@@ -15,7 +15,7 @@ use crate::planted_bugs::assert_caught;
 use crate::zonal::create_policy;
 
 /// Every request that a node with right clocks sends. Tables are written with one PUT, so there is no multipart upload.
-const REQUEST_KINDS: [&str; 33] = [
+const REQUEST_KINDS: [&str; 32] = [
     "PUT log",
     "PUT fence",
     "PUT claim",
@@ -33,7 +33,6 @@ const REQUEST_KINDS: [&str; 33] = [
     "GET lease",
     "GET resume-slot",
     "GET direct-path",
-    "GET time-lags",
     "GET inbox",
     "GET aborts",
     "GET tables",
@@ -106,7 +105,7 @@ fn assert_harmless(failure: RequestFailure) {
     for kind in REQUEST_KINDS.into_iter().chain(ZONAL_REQUEST_KINDS).filter(|kind| failure.applies_to(kind)) {
         let run_seed =
             |seed| run_failures(seed, kind, failure).unwrap_or_else(|error| panic!("{kind}, seed {seed}: {error}"));
-        assert!((0..10).any(|seed| run_seed(seed).1 > 0), "no {kind} has failed");
+        assert!((0..100).any(|seed| run_seed(seed).1 > 0), "no {kind} has failed");
     }
 }
 

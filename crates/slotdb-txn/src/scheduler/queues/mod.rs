@@ -25,7 +25,7 @@ use super::progress::ProgressTracker;
 use super::queued::QueuedSubmission;
 use super::usage::WriterCosts;
 use crate::Sequencer;
-use crate::sequencer::JsonMemo;
+use crate::sequencer::{JsonMemo, LeaderClock};
 
 /// The work between two looks at the inputs: about a quarter of a millisecond, since most of the cost is bytes.
 const STEP_COST: usize = 384 << 10;
@@ -56,6 +56,8 @@ pub(super) struct Queues {
     /// Since when the requested batch has waited for its stages.
     batch_awaited_at: Option<Instant>,
     leader_time: Timestamp,
+    /// That of `leader_time`, until the next step has logged it.
+    leader_clock: Option<LeaderClock>,
     limits: SchedulerLimits,
     pub clock: CostClock,
     pub counters: SchedulerCounters,
@@ -83,6 +85,7 @@ impl Queues {
             is_batch_requested: false,
             batch_awaited_at: None,
             leader_time: Timestamp(0),
+            leader_clock: None,
             limits,
             clock: CostClock::new(|| Duration::ZERO),
             counters: SchedulerCounters::default(),
@@ -121,8 +124,8 @@ impl Queues {
             (Command::SetCongested { is_congested, is_memory_low }, _) => {
                 (self.log_share.is_congested, self.background.is_memory_low) = (is_congested, is_memory_low)
             }
-            (Command::AdvanceTime { time, awaited_time }, sequencer) => {
-                self.leader_time = time;
+            (Command::AdvanceTime { time, awaited_time, clock }, sequencer) => {
+                (self.leader_time, self.leader_clock) = (time, Some(clock));
                 sequencer.iter_mut().for_each(|sequencer| sequencer.advance_time(awaited_time, self.get_time()));
             }
             (Command::AdvanceState(state), Some(sequencer)) => {
@@ -169,6 +172,9 @@ impl Queues {
     }
 
     pub fn run_step(&mut self, now: Instant, sequencer: &mut Sequencer) -> Instant {
+        if let Some(clock) = self.leader_clock.take() {
+            sequencer.log_clock(clock, self.get_next_batch_time(sequencer));
+        }
         while let Some((_, queued)) = self.failed_loads.pop_front_if(|(retry_at, _)| *retry_at <= now) {
             self.classes.push_submission(queued);
         }

@@ -1,0 +1,43 @@
+//! The wall clocks of the other machines. Together they are the third clock, beside this machine's and the store's.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use slotdb_format::stored::clock_log::RECORD_TOLERANCE_MS;
+use slotdb_format::time::{Instant, Now, Timestamp};
+
+use super::time_range::TimeRange;
+use crate::PeerLink;
+
+/// A reading counts for this long after it was requested.
+const MAX_VOTE_AGE: Duration = Duration::from_secs(3);
+
+/// Each link's latest reading, with the times of its request and its arrival.
+#[derive(Default)]
+pub(super) struct PeerClocks(BTreeMap<PeerLink, (Timestamp, Instant, Instant)>);
+
+impl PeerClocks {
+    /// The peer read `peer` at some moment since `requested_at`. Returns whether it runs on another machine.
+    pub fn record_vote(&mut self, now: Instant, link: PeerLink, requested_at: Instant, peer: Now) -> bool {
+        // A process of release 0.4.0 takes its origin from an uptime that is rounded, and may be preempted meanwhile.
+        let tolerance = Duration::from_millis(RECORD_TOLERANCE_MS.cast_unsigned());
+        let is_other_machine = !(requested_at - tolerance..=now + tolerance).contains(&peer.instant);
+        self.0.retain(|_, (_, requested_at, _)| now - *requested_at <= MAX_VOTE_AGE);
+        if is_other_machine {
+            self.0.insert(link, (peer.wall_clock, requested_at, now));
+        }
+        is_other_machine
+    }
+
+    /// The median at `now` of the readings that were requested at `valid_from` or later.
+    pub fn get_median(&self, now: Instant, valid_from: Instant) -> Option<TimeRange> {
+        let votes = self.0.values().filter(|(_, requested_at, _)| *requested_at >= valid_from.max(now - MAX_VOTE_AGE));
+        let mut ranges = Vec::from_iter(votes.map(|&(wall_clock, requested_at, answered_at)| {
+            // Both clocks are rounded down to a millisecond.
+            let range = TimeRange { start: wall_clock.add_offset_ms(-1), end: wall_clock.add_offset_ms(1) };
+            TimeRange { start: range.advance(answered_at, now).start, end: range.advance(requested_at, now).end }
+        }));
+        let index = ranges.len().checked_sub(1)? / 2;
+        Some(*ranges.select_nth_unstable_by_key(index, |range| range.start).1)
+    }
+}

@@ -1,0 +1,3 @@
+//! Conversions of what only earlier releases stored.
+
+pub mod clock;
