@@ -7,6 +7,8 @@ use clap::parser::ValueSource;
 use clap::{ArgMatches, Command, Parser};
 use slotdb_store::{parse_bucket_url, parse_endpoint};
 
+use crate::data::output::print_message;
+
 /// Those that no flag reads. Their readers would ignore an unusable value, or panic.
 const OTHER_VARIABLES: [&str; 3] = ["SLOTDB_TOKEN", "TOKIO_WORKER_THREADS", "MIMALLOC_PURGE_DELAY"];
 
@@ -15,7 +17,7 @@ pub fn parse_command_line<T: Parser>() -> anyhow::Result<T> {
     let command = T::command();
     let matches = command.clone().try_get_matches().unwrap_or_else(|error| {
         if let Some(name) = error.use_stderr().then(|| find_invalid_variable(&command, &error)).flatten() {
-            eprintln!("error: invalid environment variable {name}");
+            print_message(format_args!("error: invalid environment variable {name}"));
         }
         error.exit()
     });

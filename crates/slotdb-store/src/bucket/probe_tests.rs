@@ -178,3 +178,16 @@ async fn store_that_keeps_a_damaged_upload_is_refused() {
         assert!(matches!(result, Err(BucketError::ChecksumNotEnforced)), "{result:?}");
     }
 }
+
+#[tokio::test]
+async fn one_zonal_bucket_that_accepts_writes_and_denies_another_request_is_refused() {
+    let emulator = start_emulator();
+    let deny_deletes = |head: &mut String, _: &mut _| {
+        head.starts_with("DELETE /test--az2").then(|| create_error_response(403, "AccessDenied"))
+    };
+    let proxy = TestServer::start_proxy(&emulator, deny_deletes, |_, response| response).await;
+    let options = crate::ZonalOptions::new([1, 2, 3].map(|zone| format!("s3://test--az{zone}--x-s3/db")));
+    let database_id = slotdb_format::ids::DatabaseId(1);
+    let error = crate::ZonalBuckets::new(proxy.open_bucket("s3")).register(&options, database_id).await.unwrap_err();
+    assert!(error.to_string().contains("az2") && error.to_string().contains("DELETE failed"), "{error}");
+}

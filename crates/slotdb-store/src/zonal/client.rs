@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use slotdb_format::store::{StoreRequest, StoreResponse};
 use tokio::sync::{OnceCell, Semaphore};
 
@@ -47,14 +48,11 @@ impl ZonalClient {
         let bucket = self.bucket.clone();
         // A probe that is cancelled leaves its objects behind.
         let probe = tokio::spawn(async move { bucket.probe_for_node().await });
-        let check_other_kinds = async {
-            match tokio::time::timeout(self.bucket.get_request_timeout(), probe).await {
-                Ok(Ok(Err(error))) if !error.is_transient() => Err(error),
-                _ => Ok(()),
-            }
-        };
-        let check_other_kinds = async { Ok(check_other_kinds.await) };
-        futures::try_join!(self.check_writes(), check_other_kinds)?.1
+        let probe = tokio::time::timeout(self.bucket.get_request_timeout(), probe);
+        match futures::try_join!(self.check_writes(), probe.map(Ok))? {
+            ((), Ok(Ok(Err(error)))) if !error.is_transient() => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Probes the bucket unless a probe has ended. Concurrent callers share one probe, and wait at most a request timeout.

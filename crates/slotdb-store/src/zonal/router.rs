@@ -96,7 +96,8 @@ impl ZonalBuckets {
         for (url, result) in results {
             let Err(error) = result else { continue };
             let is_repeated = !error.is_transient() && std::mem::replace(&mut has_permanent_error, true);
-            if is_repeated || error.is_unsafe_store() {
+            // A bucket that fails only the later checks of its probe is in no lost zone.
+            if is_repeated || error.is_unsafe_store() || matches!(error, BucketError::ProbeFailed { .. }) {
                 return Err(BucketError::InvalidZonalBuckets(format!("{url}: {error}")));
             }
             tracing::warn!(bucket = url, %error, "starting without a zonal bucket");
