@@ -109,3 +109,27 @@ def test_pushdown_reads_only_the_selected_rows(fetch_rows, create_table):
     assert count_read_rows("WHERE _key1 IN (1, 5, 7, 9)") == 40
     assert count_read_rows("WHERE event = 3") == 10
     assert count_read_rows("WHERE event BETWEEN 3 AND 4") == 20
+    assert count_read_rows("WHERE code >= 195") == 5
+
+
+def test_what_a_node_cannot_select_is_filtered_here(fetch_rows, create_table):
+    long_name, long_text = "n" * 200, "x" * 70_000
+    fields = {f"field{index}": index for index in range(300)}
+    table = create_table({1: {long_name: 1, "": 2, "text": long_text, **fields}, 2: {}}, indexes=[["field0"]])
+    for condition in (
+        f"{long_name} = 1",
+        f"text = '{long_text}'",
+        " AND ".join(f"{name} = {value}" for name, value in list(fields.items())[:40]),
+        f"field0 IN ({', '.join(map(str, range(2000)))})",
+    ):
+        assert fetch_rows(f"SELECT _key1 FROM {table} WHERE {condition}") == [(1,)]
+    assert fetch_rows(f"SELECT {', '.join(fields)} FROM {table} WHERE _key1 = 1") == [tuple(fields.values())]
+    assert fetch_rows(f"SELECT * FROM {table} WHERE _key1 = 1")[0][:3] == (1, 1, 2)
+
+
+def test_a_count_has_only_live_rows_and_obeys_a_limit(fetch_rows, create_table, cluster):
+    table = create_table({key: {} for key in range(100)})
+    cluster.run_command("delete", table, "50")
+    assert fetch_rows(f"SELECT count(*) FROM {table}") == [(99,)]
+    assert fetch_rows(f"SELECT count(*) FROM (SELECT 1 FROM {table} LIMIT 7 OFFSET 95)") == [(4,)]
+    assert fetch_rows(f"SELECT 1 FROM {table} LIMIT 2") == [(1,), (1,)]

@@ -36,6 +36,14 @@ impl BatchEncoder {
         Self { schema, table, columns, fields }
     }
 
+    pub fn iter_field_names(&self) -> impl Iterator<Item = &str> {
+        self.fields.iter().map(|(name, _)| &name[..])
+    }
+
+    pub fn reads_whole_value(&self) -> bool {
+        self.columns.iter().any(|column| column.source == Source::Value)
+    }
+
     pub fn encode_rows(&self, rows: &[Row]) -> Result<RecordBatch> {
         let mut builders = Vec::from_iter(self.columns.iter().map(ColumnBuilder::new));
         let mut field_texts = vec![None; self.columns.len()];
@@ -46,8 +54,11 @@ impl BatchEncoder {
                 builder.append_cell(column.source, row, text).ok_or_else(|| self.describe_misfit(column, row, text))?;
             }
         }
-        let arrays = builders.into_iter().map(ColumnBuilder::finish).collect();
-        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+        self.create_batch(builders.into_iter().map(ColumnBuilder::finish).collect(), rows.len())
+    }
+
+    pub fn create_batch(&self, arrays: Vec<ArrayRef>, row_count: usize) -> Result<RecordBatch> {
+        let options = RecordBatchOptions::new().with_row_count(Some(row_count));
         Ok(RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options).map_err(DataFusionError::from)?)
     }
 

@@ -7,6 +7,7 @@
 
 mod batch;
 mod columns;
+mod constraints;
 mod nodes;
 mod provider;
 mod pushdown;

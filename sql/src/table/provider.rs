@@ -9,13 +9,15 @@ use datafusion::catalog::{SchemaProvider, Session, TableProvider};
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
-use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
+use datafusion::physical_plan::streaming::StreamingTableExec;
 use slotdb::TableInfo;
+use slotdb::limits::MAX_PAGE_ROWS;
 
 use super::batch::BatchEncoder;
 use super::columns::{Column, Sample};
-use super::pushdown::choose_access_path;
-use super::scan::{ScanPartition, TableScan};
+use super::constraints::collect_constraints;
+use super::pushdown::{AccessPath, choose_access_path, create_selection};
+use super::scan::TableScan;
 use super::snapshot::{Snapshot, TableOptions};
 use crate::error::ErrorKind;
 
@@ -138,26 +140,14 @@ impl TableProvider for Table {
             return Err(ErrorKind::Unsupported.with_message(message).into());
         }
         let limit = limit.filter(|_| !options.no_pushdown);
-        let path = choose_access_path(&self.columns, &self.info.indexes, filters);
-        let fallback_client = snapshot.pin_client(&snapshot.nodes.database);
-        let clients =
-            if self.is_small { vec![fallback_client.clone()] } else { snapshot.nodes.list_scan_clients().await };
-        let encoder = self.create_encoder(projection);
-        let scan =
-            Arc::new(TableScan { table: self.info.name.clone(), index: path.index, limit, encoder, fallback_client });
-        let partition_count = path.ranges.len().clamp(1, session.config().target_partitions());
-        let partitions = (0..partition_count).zip(clients.iter().cycle()).map(|(index, client)| {
-            let ranges = path.ranges.iter().skip(index).step_by(partition_count).rev().cloned().collect();
-            Arc::new(ScanPartition { scan: scan.clone(), client: snapshot.pin_client(client), ranges })
-                as Arc<dyn PartitionStream>
-        });
-        Ok(Arc::new(StreamingTableExec::try_new(
-            scan.encoder.schema.clone(),
-            partitions.collect(),
-            None,
-            [],
-            false,
-            limit,
-        )?))
+        let (constraints, encoder) = (collect_constraints(&self.columns, filters), self.create_encoder(projection));
+        let AccessPath { index, ranges } = choose_access_path(&self.columns, &self.info.indexes, &constraints);
+        let selection = (!options.no_pushdown).then(|| Arc::new(create_selection(&constraints, &encoder)));
+        let (schema, fallback_client) = (encoder.schema.clone(), snapshot.pin_client(&snapshot.nodes.database));
+        let scan = TableScan { table: self.info.name.clone(), index, selection, limit, encoder, fallback_client };
+        let is_small = self.is_small || limit.is_some_and(|limit| limit <= MAX_PAGE_ROWS);
+        let max_count = if is_small { 1 } else { session.config().target_partitions() };
+        let partitions = scan.create_partitions(snapshot, ranges, max_count).await?;
+        Ok(Arc::new(StreamingTableExec::try_new(schema, partitions, None, [], false, limit)?))
     }
 }

@@ -1,18 +1,17 @@
-//! Chooses the ranges of a table or of an index that hold every row for which a filter may be true.
+//! What the nodes do for a scan: its ranges, its filters and its fields.
 //!
 //! A value of another type than its column makes a comparison an error, not false. So beside the values that a
-//! filter asks for, the ranges cover those of all other types, which are normally empty.
+//! filter asks for, the ranges and the nodes' filters admit those of all other types, of which there are normally none.
 
-use std::collections::{BTreeSet, HashMap};
 use std::ops::Bound;
 
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
-use datafusion::scalar::ScalarValue;
-use slotdb::limits::MAX_KEY_BYTES;
-use slotdb::model::Name;
-use slotdb::{Decimal, IndexInfo, Key, KeyPart, KeyRange};
+use slotdb::limits::{MAX_KEY_BYTES, MAX_NAME_BYTES, MAX_SCAN_FIELDS, MAX_SCAN_FILTERS, MAX_SCAN_OPERAND_BYTES};
+use slotdb::model::{Name, ScanOutput, Selection};
+use slotdb::{Comparison, FieldFilter, IndexInfo, Key, KeyPart, KeyRange};
 
+use super::batch::BatchEncoder;
 use super::columns::{Column, ColumnType, Source};
+use super::constraints::{Constraint, Constraints, get_bound_value};
 
 /// Each prefix costs up to three requests.
 const MAX_PREFIX_COUNT: usize = 1024;
@@ -24,49 +23,7 @@ pub struct AccessPath {
     pub ranges: Vec<KeyRange>,
 }
 
-/// A superset of the values of one column that pass the filter. NULL is never among them.
-#[derive(Clone, Debug)]
-struct Constraint {
-    values: Option<BTreeSet<KeyPart>>,
-    lower: Bound<KeyPart>,
-    upper: Bound<KeyPart>,
-}
-
-impl Constraint {
-    const NOT_NULL: Self = Self { values: None, lower: Bound::Unbounded, upper: Bound::Unbounded };
-
-    fn add_constraint(&mut self, other: Self) {
-        self.values = self.values.take().or(other.values);
-        let is_lower_tighter = get_bound_value(&other.lower) > get_bound_value(&self.lower);
-        let upper_values = (get_bound_value(&other.upper), get_bound_value(&self.upper));
-        let is_upper_tighter = upper_values.0.is_some_and(|value| upper_values.1.is_none_or(|own| value < own));
-        if is_lower_tighter {
-            self.lower = other.lower;
-        }
-        if is_upper_tighter {
-            self.upper = other.upper;
-        }
-    }
-
-    fn count_bounds(&self) -> usize {
-        [&self.lower, &self.upper].into_iter().filter_map(get_bound_value).count()
-    }
-}
-
-fn get_bound_value(bound: &Bound<KeyPart>) -> Option<&KeyPart> {
-    match bound {
-        Bound::Included(value) | Bound::Excluded(value) => Some(value),
-        Bound::Unbounded => None,
-    }
-}
-
-/// `filters` are the terms of a conjunction.
-pub fn choose_access_path(columns: &[Column], indexes: &[IndexInfo], filters: &[Expr]) -> AccessPath {
-    let mut constraints = HashMap::new();
-    for (column, constraint) in filters.iter().filter_map(|filter| parse_filter(filter, columns)) {
-        let (_, merged) = constraints.entry(&column.name[..]).or_insert((column, Constraint::NOT_NULL));
-        merged.add_constraint(constraint);
-    }
+pub fn choose_access_path(columns: &[Column], indexes: &[IndexInfo], constraints: &Constraints<'_>) -> AccessPath {
     let key_columns = columns.iter().filter(|column| matches!(column.source, Source::KeyPart(_)));
     let (mut best_score, ranges) = create_ranges(key_columns.map_while(|column| constraints.get(&column.name[..])));
     let mut path = AccessPath { index: None, ranges };
@@ -151,57 +108,51 @@ fn get_type_bounds(column_type: ColumnType) -> Option<(KeyPart, Option<KeyPart>)
     }
 }
 
-/// `None` unless `filter` compares a bare column with literals of its type.
-fn parse_filter<'a>(filter: &Expr, columns: &'a [Column]) -> Option<(&'a Column, Constraint)> {
-    let find_column = |expression: &Expr| {
-        let name = &expression.try_as_col()?.name;
-        columns.iter().find(|column| column.name == *name)
+/// Omits what exceeds a node's limits, and a filter on a name that a path cannot express.
+pub fn create_selection(constraints: &Constraints<'_>, encoder: &BatchEncoder) -> Selection {
+    let is_valid_name = |name: &str| (1..=MAX_NAME_BYTES).contains(&name.len());
+    let fields = constraints.values().filter(|(column, _)| {
+        column.source == Source::Field && is_valid_name(&column.name) && !column.name.contains('.')
+    });
+    let filters = fields.flat_map(|(column, constraint)| {
+        list_comparisons(constraint).into_iter().filter_map(|(comparison, operand)| {
+            let operand = match operand {
+                KeyPart::String(text) => serde_json::Value::from(&text[..]).to_string(),
+                KeyPart::Integer(integer) => integer.to_string(),
+                KeyPart::Decimal(decimal) => decimal.to_string(),
+                // A node does not order booleans.
+                KeyPart::Boolean(boolean) if comparison == Comparison::Equal => boolean.to_string(),
+                KeyPart::Boolean(_) | KeyPart::Bytes(_) => return None,
+            };
+            let is_short = operand.len() <= MAX_SCAN_OPERAND_BYTES / MAX_SCAN_FILTERS;
+            is_short.then(|| FieldFilter::new(&column.name, comparison, operand).keep_other_types())
+        })
+    });
+    let names = Vec::from_iter(encoder.iter_field_names());
+    let output = if names.is_empty() && encoder.schema.fields().is_empty() {
+        ScanOutput::Count
+    } else if encoder.reads_whole_value() || names.len() > MAX_SCAN_FIELDS || !names.iter().copied().all(is_valid_name)
+    {
+        ScanOutput::Rows
+    } else {
+        ScanOutput::Fields(names.into_iter().map(|name| vec![name.to_owned()]).collect())
     };
-    let with_values = |values| Constraint { values: Some(values), ..Constraint::NOT_NULL };
-    match filter {
-        Expr::Column(_) => Some((find_column(filter)?, with_values([KeyPart::Boolean(true)].into()))),
-        Expr::Not(operand) => Some((find_column(operand)?, with_values([KeyPart::Boolean(false)].into()))),
-        Expr::IsNotNull(operand) => Some((find_column(operand)?, Constraint::NOT_NULL)),
-        Expr::InList(in_list) if !in_list.negated => {
-            let column = find_column(&in_list.expr)?;
-            Some((
-                column,
-                with_values(in_list.list.iter().map(|item| convert_literal(item, column)).collect::<Option<_>>()?),
-            ))
-        }
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
-            let ((column, left), (right_column, right)) = (parse_filter(left, columns)?, parse_filter(right, columns)?);
-            (column.name == right_column.name).then_some((column, with_values(&left.values? | &right.values?)))
-        }
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
-            let (column, operator, literal) = match find_column(left) {
-                Some(column) => (column, *op, right),
-                None => (find_column(right)?, op.swap()?, left),
-            };
-            let value = convert_literal(literal, column)?;
-            let constraint = match operator {
-                Operator::Eq => with_values([value].into()),
-                Operator::NotEq => Constraint::NOT_NULL,
-                Operator::Gt => Constraint { lower: Bound::Excluded(value), ..Constraint::NOT_NULL },
-                Operator::GtEq => Constraint { lower: Bound::Included(value), ..Constraint::NOT_NULL },
-                Operator::Lt => Constraint { upper: Bound::Excluded(value), ..Constraint::NOT_NULL },
-                Operator::LtEq => Constraint { upper: Bound::Included(value), ..Constraint::NOT_NULL },
-                _ => return None,
-            };
-            Some((column, constraint))
-        }
-        _ => None,
-    }
+    Selection { filters: filters.take(MAX_SCAN_FILTERS).collect(), output }
 }
 
-fn convert_literal(literal: &Expr, column: &Column) -> Option<KeyPart> {
-    match (column.column_type, literal.as_literal()?) {
-        (ColumnType::Integer, ScalarValue::Int64(integer)) => integer.map(KeyPart::Integer),
-        (ColumnType::Decimal { .. }, ScalarValue::Decimal128(Some(mantissa), _, scale)) => {
-            format!("{mantissa}e{}", -i32::from(*scale)).parse::<Decimal>().ok().map(KeyPart::from)
-        }
-        (ColumnType::Text, literal) => Some(KeyPart::String(literal.try_as_str()??.to_owned())),
-        (ColumnType::Boolean, ScalarValue::Boolean(boolean)) => boolean.map(KeyPart::Boolean),
-        _ => None,
-    }
+/// Every value that `constraint` admits passes all of them.
+fn list_comparisons(constraint: &Constraint) -> Vec<(Comparison, &KeyPart)> {
+    let (lower, upper) = match constraint.values.as_ref().and_then(|values| values.first().zip(values.last())) {
+        Some((first, last)) if first == last => return vec![(Comparison::Equal, first)],
+        Some((first, last)) => (Bound::Included(first), Bound::Included(last)),
+        None => (constraint.lower.as_ref(), constraint.upper.as_ref()),
+    };
+    let bounds =
+        [(lower, Comparison::GreaterOrEqual, Comparison::Greater), (upper, Comparison::LessOrEqual, Comparison::Less)];
+    let comparisons = bounds.into_iter().filter_map(|(bound, inclusive, exclusive)| match bound {
+        Bound::Included(value) => Some((inclusive, value)),
+        Bound::Excluded(value) => Some((exclusive, value)),
+        Bound::Unbounded => None,
+    });
+    comparisons.collect()
 }

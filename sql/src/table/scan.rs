@@ -1,4 +1,4 @@
-//! One partition of a scan: some ranges, read from one node.
+//! Divides a scan into partitions, each of which reads some ranges from one node.
 
 use std::sync::Arc;
 
@@ -7,30 +7,68 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
+use futures::future::try_join_all;
 use futures::stream;
-use slotdb::limits::MAX_PAGE_ROWS;
-use slotdb::model::{Name, Query, QueryResult};
-use slotdb::{Database, KeyRange};
+use slotdb::limits::{MAX_PAGE_ROWS, MAX_SPLIT_PARTS};
+use slotdb::model::{Name, Query, QueryResult, Selection};
+use slotdb::{Database, KeyRange, Scan};
 
 use super::batch::BatchEncoder;
+use super::snapshot::Snapshot;
 use crate::error::{ErrorKind, Result};
+
+/// More ranges than this are parallel enough without being split.
+const MAX_SPLIT_RANGES: usize = 16;
 
 #[derive(Debug)]
 pub struct TableScan {
     pub table: Name,
     pub index: Option<Name>,
+    pub selection: Option<Arc<Selection>>,
     pub limit: Option<usize>,
     pub encoder: BatchEncoder,
     /// Continues a range after its node has failed.
     pub fallback_client: Database,
 }
 
+impl TableScan {
+    /// At least one partition, and at most `max_count`.
+    pub async fn create_partitions(
+        self,
+        snapshot: &Snapshot,
+        mut ranges: Vec<KeyRange>,
+        max_count: usize,
+    ) -> Result<Vec<Arc<dyn PartitionStream>>> {
+        let is_large =
+            max_count > 1 && (ranges.len() > MAX_SPLIT_RANGES || self.split_ranges(&mut ranges, max_count).await?);
+        let clients =
+            if is_large { snapshot.nodes.list_scan_clients().await } else { vec![self.fallback_client.clone()] };
+        let (scan, count) = (Arc::new(self), ranges.len().clamp(1, max_count));
+        let partitions = (0..count).zip(clients.iter().cycle()).map(|(index, client)| {
+            let ranges = ranges.iter().skip(index).step_by(count).rev().cloned().collect();
+            Arc::new(ScanPartition { scan: scan.clone(), client: snapshot.pin_client(client), ranges }) as _
+        });
+        Ok(partitions.collect())
+    }
+
+    /// Returns whether any of `ranges` had enough rows to be split.
+    async fn split_ranges(&self, ranges: &mut Vec<KeyRange>, part_count: usize) -> Result<bool> {
+        let parts = try_join_all(std::mem::take(ranges).into_iter().map(async |range| {
+            let scan = self.index.iter().fold(Scan::new(&self.table, range), |scan, index| scan.index(index));
+            self.fallback_client.split_ranges(&scan, part_count.min(MAX_SPLIT_PARTS) as u32).await
+        }))
+        .await?;
+        *ranges = parts.concat();
+        Ok(ranges.len() > parts.len())
+    }
+}
+
 #[derive(Clone, Debug)]
-pub struct ScanPartition {
-    pub scan: Arc<TableScan>,
-    pub client: Database,
+struct ScanPartition {
+    scan: Arc<TableScan>,
+    client: Database,
     /// What is left to read, last range first.
-    pub ranges: Vec<KeyRange>,
+    ranges: Vec<KeyRange>,
 }
 
 impl PartitionStream for ScanPartition {
@@ -49,25 +87,23 @@ impl PartitionStream for ScanPartition {
 impl ScanPartition {
     async fn read_batch(&mut self) -> Result<Option<RecordBatch>> {
         let Some(range) = self.ranges.pop() else { return Ok(None) };
-        let TableScan { table, index, limit, encoder, fallback_client } = &*self.scan;
+        let TableScan { table, index, selection, limit, encoder, fallback_client } = &*self.scan;
         let limit = limit.unwrap_or(usize::MAX).clamp(1, MAX_PAGE_ROWS) as u32;
-        let query = Query::Scan {
-            table: table.clone(),
-            index: index.clone(),
-            range,
-            is_reverse: false,
-            limit,
-            selection: None,
-        };
+        let (table, index, selection) = (table.clone(), index.clone(), selection.clone());
+        let query = Query::Scan { table, index, range, is_reverse: false, limit, selection };
         let mut result = self.client.query(query.clone()).await;
         if let Err(slotdb::Error::Refused(_)) = result {
             self.client = fallback_client.clone();
             result = self.client.query(query).await;
         }
-        let QueryResult::Page { rows, remaining } = result?.result else {
-            return Err(ErrorKind::Protocol.with_message("the node did not respond with a page"));
+        let (batch, remaining) = match result?.result {
+            QueryResult::Page { rows, remaining } => (encoder.encode_rows(&rows)?, remaining),
+            QueryResult::Count { row_count, remaining } => {
+                (encoder.create_batch(Vec::new(), row_count as usize)?, remaining)
+            }
+            _ => return Err(ErrorKind::Protocol.with_message("the node did not respond with a page")),
         };
         self.ranges.extend(remaining);
-        encoder.encode_rows(&rows).map(Some)
+        Ok(Some(batch))
     }
 }
