@@ -1,5 +1,6 @@
 //! `slotdb-sql query`.
 
+use std::collections::HashSet;
 use std::fs::Permissions;
 use std::io::{BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -98,6 +99,12 @@ async fn write_file(output: QueryOutput, format: Format, path: &Path) -> anyhow:
 
 async fn write_output(output: QueryOutput, format: Format, sink: impl Write + Send) -> anyhow::Result<()> {
     let QueryOutput { schema, mut batches } = output;
+    let mut names = HashSet::new();
+    if let Format::Jsonl | Format::Parquet = format
+        && let Some(field) = schema.fields().iter().find(|field| !names.insert(field.name().clone()))
+    {
+        bail!("the result has several columns named {:?}; rename them with AS", field.name());
+    }
     let mut sink = BufWriter::new(sink);
     match format {
         Format::Table => {

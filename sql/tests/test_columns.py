@@ -112,3 +112,17 @@ def test_byte_values_and_empty_tables(fetch_rows, create_table, cluster):
     assert fetch_rows(f"SELECT * FROM {table}") == []
     cluster.run_command("put", table, "1", "abc", "--bytes")
     assert fetch_rows(f"SELECT _value FROM {table}") == [(b"abc",)]
+
+
+def test_text_is_not_rounded_to_compare_it_with_a_number(fetch_rows, create_table):
+    table = create_table({1: {"price": 1.54, "cents": 10}})
+    assert fetch_rows(f"SELECT 1 FROM {table} WHERE _value->>'cents' > 5") == [(1,)]
+    assert fetch_rows(f"SELECT 1 FROM {table} WHERE (_value->>'price')::numeric > 1.5") == [(1,)]
+    with pytest.raises(psycopg.ProgrammingError, match="cast"):
+        fetch_rows(f"SELECT 1 FROM {table} WHERE _value->>'price' > 1.5")
+
+
+def test_a_time_with_an_offset_is_converted_to_utc(fetch_rows):
+    query = "SELECT t::timestamptz AS a, t::timestamp AS b, t::date AS c FROM (SELECT '2027-01-02T23:30:00-05:00' AS t)"
+    time = datetime(2027, 1, 3, 4, 30)
+    assert fetch_rows(query) == [(time.replace(tzinfo=UTC), time, time.date())]

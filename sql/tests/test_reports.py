@@ -60,3 +60,11 @@ def test_a_failed_query_leaves_the_output_file_alone(run_query, create_table, tm
     result = run_query(f"SELECT cents FROM {table}", "--output", path)
     assert result.returncode == 1 and "row [3]" in result.stderr
     assert list(tmp_path.iterdir()) == [path] and path.read_text() == "earlier"
+
+
+@pytest.mark.parametrize("extension", ["jsonl", "parquet"])
+def test_two_columns_with_one_name_are_refused(run_query, tmp_path, extension):
+    result = run_query(
+        "SELECT * FROM (SELECT 1 AS id) a, (SELECT 2 AS id) b", "--output", tmp_path / f"ids.{extension}"
+    )
+    assert result.returncode == 1 and 'several columns named "id"' in result.stderr

@@ -15,7 +15,7 @@ from harness.servers import ENVIRONMENT, SLOTDB, SLOTDB_SQL, TIMEOUT_SECONDS, ru
         "COPY (SELECT 1) TO '{directory}/copy.csv'",
         "EXPLAIN ANALYZE COPY (SELECT 1) TO '{directory}/copy.csv'",
         "COPY {table} FROM '{directory}/private.csv'",
-        "CREATE EXTERNAL TABLE other (a text) STORED AS CSV LOCATION '{directory}/private.csv'",
+        "CREATE EXTERNAL TABLE other (a text) STORED AS TEXTFILE LOCATION '{directory}/private.csv'",
         "SELECT * FROM '{directory}/private.csv'",
         "SELECT * FROM read_csv('{directory}/private.csv')",
         "SELECT * INTO other FROM {table}",
@@ -30,8 +30,9 @@ from harness.servers import ENVIRONMENT, SLOTDB, SLOTDB_SQL, TIMEOUT_SECONDS, ru
 def test_only_queries_run(fetch_rows, connection, create_table, tmp_path, template):
     table = create_table({1: {"n": 1}})
     (tmp_path / "private.csv").write_text("a\nprivate\n")
+    is_write = not template.startswith(("SELECT", "WITH"))
     for is_prepared in (False, True):
-        with pytest.raises(psycopg.DatabaseError):
+        with pytest.raises(psycopg.DatabaseError, match="read-only" if is_write else None):
             connection.execute(template.format(directory=tmp_path, table=table), prepare=is_prepared)
     assert [path.name for path in tmp_path.iterdir()] == ["private.csv"]
     assert fetch_rows(f"SELECT n FROM {table}") == [(1,)]

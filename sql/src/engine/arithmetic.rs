@@ -87,7 +87,7 @@ impl ScalarUDFImpl for Widen {
     }
 }
 
-/// Makes an integer overflow an error, and compares a decimal with a quoted number without rounding that number.
+/// Makes an integer overflow an error, and keeps a comparison from rounding text to the scale of a decimal.
 #[derive(Debug)]
 pub struct ExactOperators;
 
@@ -113,6 +113,10 @@ impl FunctionRewrite for ExactOperators {
         for operand in operands {
             if let Some(text) = operand.as_literal().and_then(ScalarValue::try_as_str).flatten() {
                 *operand = lit(parse_decimal(text)?);
+            } else if operand.as_literal().is_none()
+                && operand.get_type(schema).is_ok_and(|data_type| data_type.is_string())
+            {
+                return plan_err!("{} is text; cast it to compare it with a decimal number", operand.schema_name());
             }
         }
         Ok(Transformed::yes(expression))

@@ -1,0 +1,62 @@
+# SQL as a separate binary
+
+**Problem (T15).** Every question of finance or support needed a program. Over 2 million orders a count took 28 s from Python, against PostgreSQL's 0.1 s.
+
+**Decision.** `slotdb-sql`, a client of the nodes on DataFusion 55, in a workspace of its own. Its unoptimized build costs about 14 CPU minutes and its release
+build 67, which the database's build should not pay. CI builds it unoptimized, with clippy as the compiler's wrapper, which saves a second pass over DataFusion.
+
+## Columns without a schema
+
+| Option | Why not |
+|---|---|
+| Infer from the whole table | A full scan before every statement, also before a lookup of one key |
+| Cache a schema | It is wrong for a past snapshot, and shows one token's fields to another |
+| Mixed types become text | `max(cents)` is then `"9800"` rather than 10000, with no error |
+| Fractions become floats | Money is rounded |
+| Fold unquoted names to lower case | `eventId` reads the field `eventid`, if both exist |
+| **Sample both ends for each statement; the majority's type; an error for every other value** | Chosen. A rare field has no column, and needs `_value->>'name'` |
+
+Two consequences were not obvious:
+
+- Pushdown can hide the error. An index range for `cents = 9800` skips `"9800"`, and so does a node's filter. The ranges therefore include those of the other
+  types, and node filters got `keep_other_types` (`test_pushdown_does_not_hide_a_value_of_another_type`).
+- An unsampled field is not always an unknown name. In a subquery, SQL resolves it to the outer table's column, and every row matches. Scans look
+  for such names, and fail (`test_a_field_that_was_not_sampled_is_never_mistaken`).
+
+## What the libraries would have got wrong
+
+The plan was `datafusion-postgres` and `datafusion-functions-json` with a few hooks. Reading them left only their lower layers: `pgwire`, `arrow-pg` and `datafusion-pg-catalog`.
+
+| Library | Behaviour | Found by | Now |
+|---|---|---|---|
+| `datafusion-postgres` | No authentication; plain text if the certificate fails to load; one context for all clients; a prepared statement keeps its plan, and so its snapshot | Reading | Own handlers on `pgwire` |
+| `pgwire` | Cancels only planning; `Execute` collects all rows first; buffers 1 GiB before login; a non-fatal login error leaves the connection ready for queries | Reading | Own message loop |
+| `arrow-pg` | Converts a parameter to its column's type, so `cents = 12.4` finds 12; encodes only 28 digits | Reading | Parameters keep their type; decimals are sent as text |
+| `datafusion-pg-catalog` | Its parser replaces some subqueries of the select list with NULL | Reading | Used only for statements on the catalog, which cannot read rows |
+| | Object ids belong to one instance, so `\d` showed no columns with an instance for each statement | `test_psql_describes_tables` | One instance for each connection |
+| `datafusion-functions-json` | Turns a cast of `->>` into a getter that returns NULL for another type | Known, not tried | Two operators of our own, which read duplicates and numbers as the nodes do |
+| DataFusion | `sum`, `+`, `-` and `*` wrap | `test_money_stays_exact` | Wider sums, checked operators |
+| | `'1.54' > 1.5` is false, because the text is cast to the literal's scale | `test_text_is_not_rounded_to_compare_it_with_a_number` | An error, or an exact literal |
+| | `EXCEPT ALL` drops duplicates; `TABLESAMPLE` is ignored | By hand | Refused |
+| `sqlparser` | `a IS DISTINCT FROM b AND c` binds as `(b AND c)` | The random queries | Refused |
+
+The random queries were first compared only with and without pushdown. That finds no bug that both paths share, so PostgreSQL is now the oracle for both.
+They cover filters of one table. Joins, windows and functions have only the reports and a few cases, so more such differences are likely.
+
+Tokens are passed through to the nodes instead of being checked against a copy of the security directory: the server then holds no secret but its TLS key, and has no rule of its own to get wrong.
+
+## Measurements
+
+`sql/harness/benchmark.py`, 2 million orders, all servers on 4 cores of a machine with a load of 40 to 50 on 32 cores. Seconds, with PostgreSQL's in the same run in
+parentheses. One run of each version, not alternated, so only large differences mean anything.
+
+| Report | Whole rows from one 0.4.0 node, one timing | Node filters, fields, counts and split ranges, median of 3 | Target |
+|---|---|---|---|
+| Count | 0.88 (0.05) | 0.08 (0.05) | Half: missed |
+| Unindexed search | 2.93 (0.23) | 0.55 (0.15) | Half: missed |
+| Indexed sum | 0.20 (0.08) | 0.09 (0.09) | Twice: met |
+| Revenue by event and day | 3.23 (3.19) | 1.75 (3.08) | Half: 0.57 |
+| Join | 3.71 (3.32) | 2.73 (5.08) | Half: 0.54, and PostgreSQL's time varied by half between the runs |
+
+The gains of the four kinds of pushdown were not measured apart. The search is bound by the nodes, which scan each row's JSON text where `jsonb` has offsets; that is an inference, not a profile.
+Not measured: a cold cache on a bucket with latency, and a report's effect on the on-sale. An index is chosen without statistics, so a wide index range will be slower than a scan.
