@@ -36,7 +36,7 @@ The plan was `datafusion-postgres` and `datafusion-functions-json` with a few ho
 | | Object ids belong to one instance, so `\d` showed no columns with an instance for each statement | `test_psql_describes_tables` | One instance for each connection |
 | `datafusion-functions-json` | Turns a cast of `->>` into a getter that returns NULL for another type | Known, not tried | Two operators of our own, which read duplicates and numbers as the nodes do |
 | DataFusion | `sum`, `+`, `-` and `*` wrap | `test_money_stays_exact` | Wider sums, checked operators |
-| | `'1.54' > 1.5` is false, because the text is cast to the literal's scale | `test_text_is_not_rounded_to_compare_it_with_a_number` | An error, or an exact literal |
+| | The text `1.54` equals `1.5`, because the text is cast to the literal's scale | `test_text_is_not_rounded_to_compare_it_with_a_number` | An error, or an exact literal |
 | | `EXCEPT ALL` drops duplicates; `TABLESAMPLE` is ignored | By hand | Refused |
 | `sqlparser` | `a IS DISTINCT FROM b AND c` binds as `(b AND c)` | The random queries | Refused |
 

@@ -118,8 +118,16 @@ def test_text_is_not_rounded_to_compare_it_with_a_number(fetch_rows, create_tabl
     table = create_table({1: {"price": 1.54, "cents": 10}})
     assert fetch_rows(f"SELECT 1 FROM {table} WHERE _value->>'cents' > 5") == [(1,)]
     assert fetch_rows(f"SELECT 1 FROM {table} WHERE (_value->>'price')::numeric > 1.5") == [(1,)]
-    with pytest.raises(psycopg.ProgrammingError, match="cast"):
-        fetch_rows(f"SELECT 1 FROM {table} WHERE _value->>'price' > 1.5")
+    assert fetch_rows(f"SELECT greatest(price, '1.545') FROM {table}") == [(Decimal("1.545"),)]
+    for expression in (
+        "t > 1.5",
+        "CASE t WHEN 1.5 THEN 1 END",
+        "coalesce(t, 0.0)",
+        "nullif(t, 1.5)",
+        "t IN (SELECT 1.5)",
+    ):
+        with pytest.raises(psycopg.ProgrammingError, match="cast it"):
+            fetch_rows(f"SELECT {expression} FROM (SELECT _value->>'price' AS t FROM {table})")
 
 
 def test_a_time_with_an_offset_is_converted_to_utc(fetch_rows):

@@ -87,7 +87,7 @@ impl ScalarUDFImpl for Widen {
     }
 }
 
-/// Makes an integer overflow an error, and keeps a comparison from rounding text to the scale of a decimal.
+/// Makes an integer overflow an error, and keeps text from being rounded to the scale of a decimal beside it.
 #[derive(Debug)]
 pub struct ExactOperators;
 
@@ -97,30 +97,57 @@ impl FunctionRewrite for ExactOperators {
     }
 
     fn rewrite(&self, mut expression: Expr, schema: &DFSchema, _config: &ConfigOptions) -> Result<Transformed<Expr>> {
-        let operands: Vec<&mut Expr> = match &mut expression {
+        match &mut expression {
             Expr::BinaryExpr(BinaryExpr { op: Operator::Plus | Operator::Minus | Operator::Multiply, .. }) => {
                 return Ok(check_overflow(expression, schema));
             }
-            Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => vec![left, right],
-            Expr::Between(between) => vec![&mut between.expr, &mut between.low, &mut between.high],
-            Expr::InList(in_list) => [&mut *in_list.expr].into_iter().chain(&mut in_list.list).collect(),
-            _ => Vec::new(),
-        };
-        let is_decimal = |operand: &&mut Expr| operand.get_type(schema).is_ok_and(|data_type| data_type.is_decimal());
-        if !operands.iter().any(is_decimal) {
-            return Ok(Transformed::no(expression));
-        }
-        for operand in operands {
-            if let Some(text) = operand.as_literal().and_then(ScalarValue::try_as_str).flatten() {
-                *operand = lit(parse_decimal(text)?);
-            } else if operand.as_literal().is_none()
-                && operand.get_type(schema).is_ok_and(|data_type| data_type.is_string())
-            {
-                return plan_err!("{} is text; cast it to compare it with a decimal number", operand.schema_name());
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => {
+                convert_text_operands([&mut **left, right], schema)?;
             }
+            Expr::Between(between) => {
+                convert_text_operands([&mut *between.expr, &mut between.low, &mut between.high], schema)?;
+            }
+            Expr::InList(in_list) => {
+                convert_text_operands([&mut *in_list.expr].into_iter().chain(&mut in_list.list), schema)?;
+            }
+            Expr::InSubquery(in_subquery) => {
+                let column_type = in_subquery.subquery.subquery.schema().field(0).data_type();
+                let mut column = cast(lit(ScalarValue::Null), column_type.clone());
+                convert_text_operands([&mut *in_subquery.expr, &mut column], schema)?;
+            }
+            Expr::Case(case) => {
+                let conditions = case.when_then_expr.iter_mut().map(|(condition, _)| &mut **condition);
+                convert_text_operands(conditions.chain(case.expr.as_deref_mut()), schema)?;
+                let results = case.when_then_expr.iter_mut().map(|(_, result)| &mut **result);
+                convert_text_operands(results.chain(case.else_expr.as_deref_mut()), schema)?;
+            }
+            Expr::ScalarFunction(call)
+                if matches!(call.name(), "coalesce" | "nvl" | "nullif" | "greatest" | "least") =>
+            {
+                convert_text_operands(&mut call.args, schema)?;
+            }
+            _ => return Ok(Transformed::no(expression)),
         }
         Ok(Transformed::yes(expression))
     }
+}
+
+/// `operands` will get one type. If one is a decimal, a text literal becomes its exact number, and other text is an error.
+fn convert_text_operands<'a>(operands: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
+    let operands =
+        Vec::from_iter(operands.into_iter().filter_map(|operand| Some((operand.get_type(schema).ok()?, operand))));
+    if operands.iter().any(|(data_type, _)| data_type.is_decimal()) {
+        for (_, operand) in operands.into_iter().filter(|(data_type, _)| data_type.is_string()) {
+            match operand.as_literal().and_then(ScalarValue::try_as_str) {
+                Some(Some(text)) => *operand = lit(parse_decimal(text)?),
+                Some(None) => {}
+                None => {
+                    return plan_err!("text is used as a decimal number; cast it, as in (_value->>'price')::numeric");
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The narrowest decimal that equals the number in `text`.
