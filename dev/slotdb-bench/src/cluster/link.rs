@@ -5,6 +5,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -43,32 +44,48 @@ impl Link {
 
 /// The link of each node's process. Nodes connect from the same address, so only the process tells them apart.
 #[derive(Clone, Default)]
-pub struct ProcessLinks(Arc<Mutex<HashMap<u32, Arc<Link>>>>);
+pub struct ProcessLinks(Arc<Mutex<Owners>>);
+
+#[derive(Default)]
+struct Owners {
+    processes: HashMap<u32, Arc<Link>>,
+    /// By local and remote port, as of the last scan.
+    connections: HashMap<[u16; 2], Arc<Link>>,
+}
 
 impl ProcessLinks {
     pub fn add_process(&self, process_id: u32, link: Arc<Link>) {
-        let mut links = self.0.lock().expect("no thread panics while it has the links");
-        links.retain(|_, other| !Arc::ptr_eq(other, &link));
-        links.insert(process_id, link);
+        let processes = &mut self.0.lock().expect("no thread panics while it has the links").processes;
+        processes.retain(|_, other| !Arc::ptr_eq(other, &link));
+        processes.insert(process_id, link);
     }
 
     /// The link of the process that connected from `source` to `target`. It blocks, and needs Linux's `/proc`.
+    /// A scan is slow, so the callers that wait for one share its result.
     pub fn find_link(&self, source: SocketAddr, target: SocketAddr) -> io::Result<Arc<Link>> {
-        let ports = [source, target].map(|address| format!(":{:04X}", address.port()));
-        let sockets = std::fs::read_to_string("/proc/net/tcp")?;
-        let inode = sockets.lines().find_map(|line| {
-            let columns: Vec<&str> = line.split_whitespace().collect();
-            (columns[1].ends_with(&ports[0]) && columns[2].ends_with(&ports[1])).then(|| columns[9])
-        });
-        let name = format!("socket:[{}]", inode.unwrap_or_default());
-        let has_socket = |process_id: u32| {
-            let mut descriptors = std::fs::read_dir(format!("/proc/{process_id}/fd")).into_iter().flatten().flatten();
-            descriptors.any(|descriptor| descriptor.path().read_link().is_ok_and(|path| *path == *name))
-        };
-        let links = self.0.lock().expect("no thread panics while it has the links").clone();
-        let link = links.into_iter().find_map(|(process_id, link)| has_socket(process_id).then_some(link));
+        let (mut owners, ports) =
+            (self.0.lock().expect("no thread panics while it has the links"), [source.port(), target.port()]);
+        if !owners.connections.contains_key(&ports) {
+            owners.connections = scan_connections(&owners.processes)?;
+        }
+        let link = owners.connections.remove(&ports);
         link.ok_or_else(|| io::Error::other(format!("no node has the connection from {source} to {target}")))
     }
+}
+
+fn scan_connections(processes: &HashMap<u32, Arc<Link>>) -> io::Result<HashMap<[u16; 2], Arc<Link>>> {
+    let mut socket_links = HashMap::new();
+    for (process_id, link) in processes {
+        let descriptors = std::fs::read_dir(format!("/proc/{process_id}/fd")).into_iter().flatten().flatten();
+        socket_links.extend(descriptors.filter_map(|descriptor| Some((descriptor.path().read_link().ok()?, link))));
+    }
+    let parse_socket = |line: &str| {
+        let columns: Vec<&str> = line.split_whitespace().collect();
+        let parse_port = |index: usize| u16::from_str_radix(columns.get(index)?.split_once(':')?.1, 16).ok();
+        let link = socket_links.get(Path::new(&format!("socket:[{}]", columns.get(9)?)))?;
+        Some(([parse_port(1)?, parse_port(2)?], Arc::clone(link)))
+    };
+    Ok(std::fs::read_to_string("/proc/net/tcp")?.lines().filter_map(parse_socket).collect())
 }
 
 #[cfg(test)]

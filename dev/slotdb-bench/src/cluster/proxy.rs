@@ -3,16 +3,19 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::link::{Link, ProcessLinks};
 
 const BUFFER_BYTES: usize = 1 << 15;
+/// The connecting node's link is looked up after this many bytes, so that the lookup cannot time out a handshake.
+const HANDSHAKE_BYTES: usize = 4 << 10;
 
 /// The directions in which the proxy forwards nothing. Each variant includes the previous one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,47 +73,69 @@ async fn forward_connection(
     links: Links,
     blocking: watch::Receiver<Blocking>,
 ) -> io::Result<()> {
-    let (client_link, server_link) = match links {
-        Links::None => (None, None),
-        Links::ToNode(link) => (None, Some(link)),
-        Links::FromNode(link) => (Some(link), None),
-        Links::BetweenNodes { sources, target } => {
-            let (source_address, own_address) = (client.peer_addr()?, client.local_addr()?);
-            let source = tokio::task::spawn_blocking(move || sources.find_link(source_address, own_address)).await??;
-            (Some(source), Some(target))
-        }
-    };
-    let (client_link, server_link) = (client_link.as_deref(), server_link.as_deref());
+    let (addresses, source_link) = ((client.peer_addr()?, client.local_addr()?), OnceCell::new());
+    let route = &Route { links, addresses, source_link, byte_count: AtomicUsize::new(0) };
     let mut server = run_until_blocked(TcpStream::connect(target), Blocking::Inbound, blocking.clone()).await?;
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
     let ((client_reader, mut client_writer), (server_reader, mut server_writer)) = (client.split(), server.split());
     tokio::try_join!(
         run_until_blocked(
-            copy_stream(client_reader, &mut server_writer, client_link, server_link),
+            copy_stream(client_reader, &mut server_writer, route, false),
             Blocking::Inbound,
             blocking.clone()
         ),
-        run_until_blocked(
-            copy_stream(server_reader, &mut client_writer, server_link, client_link),
-            Blocking::Both,
-            blocking
-        ),
+        run_until_blocked(copy_stream(server_reader, &mut client_writer, route, true), Blocking::Both, blocking),
     )
     .map(drop)
+}
+
+/// The links of one connection.
+struct Route {
+    links: Links,
+    /// Of the connecting side, and of the proxy.
+    addresses: (SocketAddr, SocketAddr),
+    /// Of the connecting node, between nodes.
+    source_link: OnceCell<Arc<Link>>,
+    byte_count: AtomicUsize,
+}
+
+impl Route {
+    /// The links of the connecting and of the accepting side, for the next `byte_count` bytes.
+    async fn find_links(&self, byte_count: usize) -> io::Result<(Option<&Link>, Option<&Link>)> {
+        Ok(match &self.links {
+            Links::None => (None, None),
+            Links::ToNode(link) => (None, Some(link)),
+            Links::FromNode(link) => (Some(link), None),
+            Links::BetweenNodes { target, .. }
+                if self.byte_count.fetch_add(byte_count, Ordering::Relaxed) < HANDSHAKE_BYTES =>
+            {
+                (None, Some(target))
+            }
+            Links::BetweenNodes { sources, target } => {
+                let find_source = async || {
+                    let (sources, (source_address, own_address)) = (sources.clone(), self.addresses);
+                    tokio::task::spawn_blocking(move || sources.find_link(source_address, own_address)).await?
+                };
+                (Some(self.source_link.get_or_try_init(find_source).await?), Some(target))
+            }
+        })
+    }
 }
 
 async fn copy_stream(
     mut reader: impl AsyncRead + Unpin,
     writer: &mut (impl AsyncWrite + Unpin),
-    sender: Option<&Link>,
-    receiver: Option<&Link>,
+    route: &Route,
+    is_response: bool,
 ) -> io::Result<()> {
-    let channels = sender.map(|link| &link.outbound).into_iter().chain(receiver.map(|link| &link.inbound));
     let mut buffer = Vec::with_capacity(BUFFER_BYTES);
     while reader.read_buf(&mut buffer).await? > 0 {
+        let (client, server) = route.find_links(buffer.len()).await?;
+        let (sender, receiver) = if is_response { (server, client) } else { (client, server) };
+        let channels = sender.map(|link| &link.outbound).into_iter().chain(receiver.map(|link| &link.inbound));
         let now = Instant::now();
-        let passed_at = channels.clone().map(|channel| channel.reserve_bytes(buffer.len(), now)).max();
+        let passed_at = channels.map(|channel| channel.reserve_bytes(buffer.len(), now)).max();
         if let Some(passed_at) = passed_at.filter(|&time| time > now) {
             tokio::time::sleep_until(passed_at).await;
         }
