@@ -128,6 +128,8 @@ def test_text_is_not_rounded_to_compare_it_with_a_number(fetch_rows, create_tabl
     ):
         with pytest.raises(psycopg.ProgrammingError, match="cast it"):
             fetch_rows(f"SELECT {expression} FROM (SELECT _value->>'price' AS t FROM {table})")
+    with pytest.raises(psycopg.ProgrammingError, match="cast it"):
+        fetch_rows(f"SELECT 1 FROM (SELECT _value->>'price' AS t FROM {table}) a JOIN (SELECT 1.5 AS t) b USING (t)")
 
 
 def test_a_time_with_an_offset_is_converted_to_utc(fetch_rows):

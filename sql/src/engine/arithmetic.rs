@@ -2,7 +2,7 @@
 
 use datafusion::arrow::compute::kernels::numeric;
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ScalarValue, internal_err, plan_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
@@ -10,8 +10,8 @@ use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr, RawWindowExpr};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
-    BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
-    Volatility, cast, lit,
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ScalarFunctionArgs, ScalarUDF,
+    ScalarUDFImpl, Signature, Volatility, cast, lit,
 };
 use datafusion::physical_expr_common::datum;
 
@@ -130,6 +130,19 @@ impl FunctionRewrite for ExactOperators {
         }
         Ok(Transformed::yes(expression))
     }
+}
+
+/// The columns of `USING` are compared outside any expression, so [`ExactOperators`] does not see them together.
+pub fn check_join_keys(plan: &LogicalPlan) -> Result<()> {
+    let result = plan.apply_with_subqueries(|plan| {
+        if let LogicalPlan::Join(join) = plan {
+            for (mut left, mut right) in join.on.iter().cloned() {
+                convert_text_operands([&mut left, &mut right], &join.schema)?;
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    result.map(drop)
 }
 
 /// `operands` will get one type. If one is a decimal, a text literal becomes its exact number, and other text is an error.

@@ -101,6 +101,7 @@ impl Engine {
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
+        arithmetic::check_join_keys(&plan)?;
         Ok(QueryPlan { state, plan })
     }
 
