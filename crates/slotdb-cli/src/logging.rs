@@ -47,10 +47,14 @@ impl LogArgs {
 }
 
 /// The parser of `Targets` takes an unknown level for a target, and disables every target that the filter omits. Here
-/// those keep their warnings.
+/// those keep their warnings, and only a module of slotdb may omit its level, which is then `trace`.
 fn parse_filter(text: &str) -> Result<Targets, String> {
-    text.split(',').map(str::trim).try_fold(Targets::new().with_default(LevelFilter::WARN), |targets, directive| {
-        let (target, level) = directive.rsplit_once('=').unwrap_or(("", directive));
+    let is_name = |name: &str| name.chars().all(|character| character.is_ascii_alphanumeric() || character == '_');
+    let mut directives = text.trim_end_matches(',').split(',').map(str::trim);
+    directives.try_fold(Targets::new().with_default(LevelFilter::WARN), |targets, directive| {
+        let is_module = directive.starts_with("slotdb") && directive.split("::").all(is_name);
+        let (target, level) =
+            directive.rsplit_once('=').unwrap_or(if is_module { (directive, "trace") } else { ("", directive) });
         match level.parse::<LevelFilter>().ok().filter(|_| !level.is_empty()) {
             Some(level) if target.is_empty() => Ok(targets.with_default(level)),
             Some(level) => Ok(targets.with_target(target, level)),
@@ -79,6 +83,16 @@ mod tests {
     fn only_an_explicit_level_hides_warnings() {
         for (filter, expected) in [("slotdb_nod=debug", true), ("INFO, slotdb_node=off", true), ("error", false)] {
             assert_eq!(parse_filter(filter).unwrap().would_enable("slotdb_store", &Level::WARN), expected, "{filter}");
+        }
+    }
+
+    #[test]
+    fn filter_may_have_a_trailing_comma_or_a_module_without_a_level() {
+        for (filter, level) in [("info,", Level::INFO), ("slotdb_node", Level::TRACE), ("slotdb", Level::TRACE)] {
+            assert!(parse_filter(filter).unwrap().would_enable("slotdb_node::reactor", &level), "{filter}");
+        }
+        for filter in ["", ",", "warning", "slotdb_node=", "slotdb_node:debug", "slotdb_node debug"] {
+            assert!(parse_filter(filter).is_err(), "{filter}");
         }
     }
 }

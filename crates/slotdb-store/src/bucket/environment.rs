@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::str::FromStr;
+use std::time::Duration;
 
 use url::Url;
 
@@ -119,7 +120,9 @@ fn check_setting(key: &str, value: &str) -> Result<(), String> {
         let is_name = value.chars().all(|character| character.is_ascii_alphanumeric() || "-_.".contains(character));
         require(is_name, "expected letters, digits and hyphens")
     } else if has_suffix(&["timeout", "_interval"]) {
-        require(humantime::parse_duration(value).is_ok_and(|time| !time.is_zero()), "expected a duration such as 5s")
+        // An idle timeout of 0 only turns off the reuse of connections.
+        let is_usable = |time: Duration| !time.is_zero() || has_suffix(&["pool_idle_timeout"]);
+        require(humantime::parse_duration(value).is_ok_and(is_usable), "expected a duration such as 5s")
     } else if has_suffix(&["max_frame_size"]) {
         require(value.parse().is_ok_and(|size: u32| (1 << 14..1 << 24).contains(&size)), "expected 16384 to 16777215")
     } else if has_suffix(&["conditional_put"]) {

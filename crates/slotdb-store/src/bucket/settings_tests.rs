@@ -60,6 +60,7 @@ fn usable_and_unrelated_variables_are_accepted() {
     for variables in [
         &[("AWS_SESSION_TOKEN", ""), ("AWS_PAGER", ""), ("AWS_USE_DUALSTACK_ENDPOINT", "1"), ("AWS_REGION", "auto")][..],
         &[("AZURE_USE_FABRIC_ENDPOINT", "false"), ("AWS_REGION", "")],
+        &[("AWS_POOL_IDLE_TIMEOUT", "0s")],
         &[("http_proxy", "localhost:3128"), ("HTTPS_PROXY", "http://localhost"), ("ALL_PROXY", "socks5://localhost")],
     ] {
         open_with(variables).unwrap();
