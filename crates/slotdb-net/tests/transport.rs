@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::limits::MAX_FRAME_BYTES;
-use slotdb_format::wire::{CLIENT_PROTOCOL_VERSION, Hello};
-use slotdb_net::{ClientTls, Connection, NetError, ServerTls};
+use slotdb_format::wire::{CLIENT_PROTOCOL_VERSION, Hello, HelloResponse};
+use slotdb_net::{ClientTls, Connection, NetError, ServerTls, negotiate_protocol, open_socket};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional, duplex};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -174,5 +174,65 @@ async fn each_part_of_a_tls_record_counts_as_input() {
             result = copy_bidirectional(&mut client_relay, &mut server_relay) => panic!("the relay ended: {result:?}"),
         }
         assert!(!receiver.reader.has_partial_frame());
+    }
+}
+
+/// Returns the version of the client's connection, and those of the hellos that the node has read. A node of release
+/// 0.4.0 accepts only its own version.
+async fn negotiate_with_node(is_peer: bool, is_old_node: bool) -> (u32, Vec<u32>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, old_version) = (listener.local_addr().unwrap(), if is_peer { 4 } else { 3 });
+    let serve_node = async {
+        let mut versions = Vec::new();
+        loop {
+            let mut connection = Connection::accept(listener.accept().await.unwrap().0, None).await.unwrap();
+            if !is_old_node {
+                connection.receive_hello(DatabaseId(5), |_| Ok(())).await.unwrap();
+                return (vec![connection.protocol_version], connection);
+            }
+            let version = connection.reader.read_message::<Hello>().await.unwrap().protocol_version;
+            versions.push(version);
+            if version == old_version {
+                connection.writer.send_message(&HelloResponse::Accepted { database_id: DatabaseId(5) }).await.unwrap();
+                return (versions, connection);
+            }
+            let reason = format!("the node uses protocol version {old_version}, not {version}");
+            connection.writer.send_message(&HelloResponse::Denied { reason }).await.unwrap();
+        }
+    };
+    let handshake = |stream, protocol_version| async move {
+        let mut connection = Connection::from_stream(stream);
+        connection.send_hello(&Hello { protocol_version, is_peer, database_id: None, token: None }).await?;
+        Ok(connection)
+    };
+    let client = negotiate_protocol(open_socket(address).await.unwrap(), is_peer, handshake);
+    let (connection, (versions, _node_connection)) = tokio::join!(client, serve_node);
+    (connection.unwrap().protocol_version, versions)
+}
+
+#[tokio::test]
+async fn both_sides_use_the_highest_common_version() {
+    assert_eq!(negotiate_with_node(false, false).await, (4, vec![4]));
+    assert_eq!(negotiate_with_node(true, false).await, (5, vec![5]));
+    assert_eq!(negotiate_with_node(false, true).await, (3, vec![4, 3]));
+    assert_eq!(negotiate_with_node(true, true).await, (4, vec![5, 4]));
+}
+
+#[tokio::test]
+async fn node_answers_each_hello_in_a_form_that_its_sender_decodes() {
+    let database_id = DatabaseId(5);
+    let limit_reason = "it has reached its connection limit: 7".to_owned();
+    for (protocol_version, is_full, expected) in [
+        (3, false, HelloResponse::Accepted { database_id }),
+        (99, false, HelloResponse::Negotiated { database_id, protocol_version: CLIENT_PROTOCOL_VERSION }),
+        (3, true, HelloResponse::Denied { reason: limit_reason }),
+        (4, true, HelloResponse::ConnectionLimit { limit: "7".to_owned() }),
+    ] {
+        let (client_stream, node_stream) = tokio::io::duplex(4096);
+        let (mut client, mut node) = (Connection::from_stream(client_stream), Connection::from_stream(node_stream));
+        client.writer.send_message(&Hello { protocol_version, database_id: None, ..create_hello() }).await.unwrap();
+        let admit_hello = |_: &Hello| if is_full { Err(NetError::for_connection_limit(7)) } else { Ok(()) };
+        assert_eq!(node.receive_hello(database_id, admit_hello).await.is_err(), is_full);
+        assert_eq!(client.reader.read_message::<HelloResponse>().await.unwrap(), expected);
     }
 }

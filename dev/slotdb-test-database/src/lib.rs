@@ -98,7 +98,7 @@ impl TestDatabase {
             collector: Collector::default(),
             store,
             client,
-            state: State::new(Checkpoint::empty()),
+            state: State::new(Checkpoint::empty_at_latest_version()),
             cursor: LogCursor::default(),
             history: vec![Rows::new(); 2],
             fence_paths: Vec::new(),

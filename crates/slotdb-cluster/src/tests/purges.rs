@@ -4,7 +4,7 @@ use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, Sequence, 
 use slotdb_format::log::SealedBatch;
 use slotdb_format::model::*;
 use slotdb_format::wire::{ClientRequest, ClientResponse};
-use slotdb_txn::Sequencer;
+use slotdb_txn::{Checkpoint, Sequencer, State};
 
 use super::script::{OWN_ADDRESS, Script, create_cursor};
 use crate::{Input, Output};
@@ -19,7 +19,7 @@ enum Source {
 /// A follower whose log creates a table, and then has `operations`.
 pub fn create_follower(operations: impl IntoIterator<Item = Operation>) -> Script {
     let (mut script, cursor) = (Script::new_follower(&[OWN_ADDRESS]), create_cursor());
-    let mut sequencer = Sequencer::new(&script.node.replica.state);
+    let mut sequencer = Sequencer::new(&State::new(Checkpoint::empty_at_latest_version()));
     let operations =
         [Operation::CreateTable { name: "rows".into(), options: Default::default() }].into_iter().chain(operations);
     for (sequence, operation) in (0..).map(Sequence).zip(operations) {

@@ -62,20 +62,6 @@ impl LiveEpoch {
     }
 }
 
-/// A cursor that names no epoch, as formats 1 and 2 store it.
-#[derive(Deserialize)]
-pub struct Format2Cursor {
-    head: LogHead,
-    resume_slot: SlotNumber,
-    window: u32,
-}
-
-impl From<Format2Cursor> for LogCursor {
-    fn from(Format2Cursor { head, resume_slot, window }: Format2Cursor) -> Self {
-        Self { head, resume_slot, window, epoch: None }
-    }
-}
-
 /// The `floor` object. An absent object means the default. It is only replaced with `If-Match`,
 /// and no field ever decreases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

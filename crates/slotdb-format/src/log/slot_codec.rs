@@ -4,13 +4,12 @@
 //! covered by the hash in its header, which the envelope's checksum covers.
 
 use bytes::Bytes;
-use serde::Deserialize;
 
-use super::{BatchHeader, DatabaseSeal, EncodedBatch, EpochHeader, LogHead, RunningHash, Slot};
+use super::legacy::Format2Slot;
+use super::{BatchHeader, EncodedBatch, Slot};
 use crate::cluster_version::ClusterVersion;
 use crate::codec::{DecodeError, ObjectKind, decode_envelope, encode_object_of_version, get_format_version};
-use crate::ids::{EpochId, Position, SlotNumber};
-use crate::time::Instant;
+use crate::ids::SlotNumber;
 
 /// A fence in every format version: the format 1 envelope of [`Slot::Fence`]. Every other slot is longer.
 ///
@@ -102,58 +101,11 @@ impl<B> Slot<B> {
     }
 }
 
-/// A slot of format 1 or 2.
-#[derive(Deserialize)]
-enum Format2Slot {
-    Fence,
-    Claim { header: Format2Header, start: LogHead, leader_address: String, batches: Vec<Format2Descriptor> },
-    Data { header: Format2Header, batches: Vec<Format2Descriptor> },
-    Seal(DatabaseSeal),
-}
-
-/// A time for elections followed the header.
-type Format2Header = (EpochHeader, Instant);
-
-#[derive(Deserialize)]
-struct Format2Descriptor {
-    epoch_id: EpochId,
-    previous_position: Position,
-    previous_hash: RunningHash,
-    uncompressed_bytes: u32,
-    head: LogHead,
-    payload_length: usize,
-}
-
-impl Format2Slot {
-    /// `format_version` is that of the slot's envelope.
-    fn convert(self, format_version: u16) -> Slot<BatchDescriptor> {
-        let convert_batches = |batches: Vec<Format2Descriptor>| batches.into_iter().map(Into::into).collect();
-        match self {
-            Self::Fence => Slot::Fence,
-            Self::Claim { header: (header, _), start, leader_address, batches } => {
-                let batches = convert_batches(batches);
-                Slot::Claim { header, start, leader_address, format_version, predecessor: None, zonal: None, batches }
-            }
-            Self::Data { header: (header, _), batches } => Slot::Data { header, batches: convert_batches(batches) },
-            Self::Seal(seal) => Slot::Seal(seal),
-        }
-    }
-}
-
-impl From<Format2Descriptor> for BatchDescriptor {
-    fn from(descriptor: Format2Descriptor) -> Self {
-        let Format2Descriptor { epoch_id, previous_position, previous_hash, uncompressed_bytes, head, payload_length } =
-            descriptor;
-        let header =
-            BatchHeader { epoch_id, previous_position, previous_hash, uncompressed_bytes, head, zonal_slot: None };
-        (header, payload_length)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::NodeId;
+    use crate::ids::{EpochId, NodeId};
+    use crate::log::{DatabaseSeal, EpochHeader};
 
     #[test]
     fn a_fence_has_the_bytes_of_format_1() {

@@ -10,7 +10,6 @@ use slotdb_checkpoint::{
     CheckpointBucket, CheckpointRecord, Newest, PurgeProgress, PurgeStage, Retention, UnarchivedLog, decode_block,
     get_checkpoint_path, publish_record, read_newest, read_retained,
 };
-use slotdb_format::codec::get_format_version;
 use slotdb_format::ids::{NodeId, Position};
 use slotdb_format::model::{
     Consistency, Insert, KeyRange, Mutation, MutationKind, Operation, Query, QueryResult, TableOptions, Transaction,
@@ -245,11 +244,11 @@ async fn a_purge_erases_exactly_the_values_that_were_gone_at_its_position() {
 }
 
 #[tokio::test]
-async fn a_purge_at_an_earlier_position_hashes_the_keys_of_its_base_and_only_that_raises_the_version() {
-    let read_version = async |database: &TestDatabase| get_format_version(&read_record(database).await.encode());
+async fn a_purge_at_an_earlier_position_hashes_the_keys_of_its_base_and_only_that_marks_the_checkpoint() {
+    let has_hashed_keys = async |database: &TestDatabase| read_record(database).await.engine.has_hashed_keys;
     let mut database = create_database(4).await;
     run_purge(&mut database, Position(20), usize::MAX).await;
-    assert_eq!(read_version(&database).await, Ok(3));
+    assert!(!has_hashed_keys(&database).await);
 
     let options = TableOptions { direct: true };
     database.commit_operation(Operation::CreateTable { name: "direct".into(), options }).await;
@@ -263,7 +262,7 @@ async fn a_purge_at_an_earlier_position_hashes_the_keys_of_its_base_and_only_tha
     assert!(decode_objects(&database.client, &database.store).await.contains("erased-"));
     run_purge(&mut database, position, 2).await;
     assert!(!decode_objects(&database.client, &database.store).await.contains("erased-"));
-    assert_eq!(read_version(&database).await, Ok(4));
+    assert!(has_hashed_keys(&database).await);
 
     for read_position in [position, database.cursor.head.position] {
         let query = Query::KeyVerdict { idempotency_key: "erased-key".into() };

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use slotdb_format::block::{BlockSlice, Record};
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{Position, WriterId};
 use slotdb_format::log::{CommittedBatch, LogCursor, StateKey};
 use slotdb_format::time::Timestamp;
@@ -36,6 +37,14 @@ pub struct Checkpoint {
 impl Checkpoint {
     pub fn empty() -> Self {
         Self { cursor: LogCursor::default(), catalog: Arc::default(), reader: Arc::new(EmptyBase), next_due_at: None }
+    }
+
+    /// An empty database that has the latest cluster version without the entry of its raise. It is for tests.
+    #[doc(hidden)]
+    pub fn empty_at_latest_version() -> Self {
+        let mut catalog = Catalog::default();
+        catalog.apply_effect(&ClusterVersion::LATEST.to_effect());
+        Self { catalog: catalog.into(), ..Self::empty() }
     }
 
     pub(crate) fn get_position(&self) -> Position {

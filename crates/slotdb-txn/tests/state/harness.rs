@@ -46,7 +46,10 @@ impl UncachedBase {
                 None => self.records.remove(&key),
             };
         }
-        let catalog: Arc<Catalog> = Arc::new(decode_value(&encode_value(catalog)).unwrap());
+        let (mut catalog, extension): (Catalog, _) =
+            decode_value(&encode_value(&(catalog, catalog.get_extension()))).unwrap();
+        catalog.set_extension(extension);
+        let catalog = Arc::new(catalog);
         let tombstones = catalog.get_range_tombstones();
         self.records.retain(|key, record| !tombstones.is_deleted((key.keyspace, &key.key), record.version));
         self.has_hashed_keys |= changes.has_hashed_keys;
@@ -105,7 +108,7 @@ pub struct TestDatabase {
 impl TestDatabase {
     /// Has the tables `seats` and, with the direct option, `orders`.
     pub fn new() -> Self {
-        let state = State::new(Checkpoint::empty());
+        let state = State::new(Checkpoint::empty_at_latest_version());
         let mut database = Self {
             sequencer: Sequencer::new(&state),
             state,
@@ -114,7 +117,7 @@ impl TestDatabase {
             committed: Vec::new(),
             base: UncachedBase::default(),
             load_count: 0,
-            follower: State::new(Checkpoint::empty()),
+            follower: State::new(Checkpoint::empty_at_latest_version()),
             next_sequence: Sequence(0),
         };
         for (name, direct) in [("seats", false), ("orders", true)] {

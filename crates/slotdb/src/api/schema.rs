@@ -151,7 +151,7 @@ impl Database {
 
     /// Gives up the history before `position`, or before now, and returns that position. The values that were deleted or
     /// overwritten up to it are erased once [`RetentionStatus::erased_position`] has reached it.
-    /// It is invalid while the node, its leader or a follower of that leader has release 0.3.0.
+    /// It is invalid until an upgraded cluster has reached cluster version 5.
     pub async fn start_purge(&self, position: Option<Position>) -> Result<Position> {
         self.check_purge(position).await?;
         let own_position = self.change_schema(Operation::Purge { position }).await?;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::log::{Origin, StoredOutcome, StoredReason};
 use slotdb_format::model::{
     Allocation, Check, Comparison, Condition, Conflict, FailedCheck, FailureReason, Insert, InvalidInput, Key, KeyPart,
@@ -18,6 +19,7 @@ type Evaluation<T = ()> = Result<T, Outcome>;
 #[derive(Debug, Default)]
 pub struct Evaluator {
     pub tables: Tables,
+    pub cluster_version: ClusterVersion,
     /// The first use of each idempotency key: its transaction, unless the key was resolved, and its verdict.
     first_uses: BTreeMap<String, (Option<Transaction>, Verdict)>,
     /// The shortest retention of idempotency keys that was ever set.
@@ -58,7 +60,10 @@ impl Evaluator {
             Operation::Purge { position } => {
                 let own_position = self.tables.get_position();
                 let position = Some(position.unwrap_or(own_position)).filter(|position| *position <= own_position);
+                let purged_position =
+                    self.tables.purges.iter().map(|(_, position)| *position).max().unwrap_or_default();
                 position
+                    .filter(|position| *position <= purged_position || self.cluster_version >= ClusterVersion::V5)
                     .map(|position| self.tables.purges.push((own_position, position)))
                     .ok_or_else(create_invalid_outcome)
             }

@@ -30,6 +30,7 @@ use objects::ObjectIndex;
 pub use objects::parse_slot_number;
 pub use reads::{Session, StartedRead};
 use slotdb_client::{Acknowledgement, ClientError};
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{IntentId, Position};
 use slotdb_format::log::{CommittedBatch, EncodedBatch, LogHead, Origin, StoredOutcome, StoredValue};
 use slotdb_format::model::{Check, Operation, Outcome, Route, Verdict};
@@ -306,6 +307,9 @@ impl Oracle {
                     }
                 };
                 require!(self.evaluator.remove_key(&key), Retention, "key {key:?} is dropped early, at {position}");
+            }
+            if entry.effects == [ClusterVersion::LATEST.to_effect()] {
+                self.evaluator.cluster_version = ClusterVersion::LATEST;
             }
             entry.origin.iter().try_for_each(|origin| self.apply_origin(position, origin, entry.effects.is_empty()))?;
         }

@@ -44,7 +44,8 @@ pub struct Scenario {
 impl Scenario {
     pub fn from_seed(seed: u64) -> Self {
         let scenario = Self::new_regional(seed);
-        if seed % 7 < 2 { scenario.add_zonal_buckets() } else { scenario }
+        let scenario = if seed % 7 < 2 { scenario.add_zonal_buckets() } else { scenario };
+        if seed % 17 == 5 { scenario.add_upgrade() } else { scenario }
     }
 
     /// The scenario of `seed` without zonal buckets.

@@ -1,11 +1,12 @@
 //! The raise of the cluster version, and nodes of the release before it.
 
 use slotdb_format::cluster_version::ClusterVersion::{self, V4, V5};
+use slotdb_format::model::Operation;
 use slotdb_format::planted_bugs::PlantedBug;
 use slotdb_format::wire::NodeRole;
 use slotdb_sim::oracle::{CheckResult, Property};
 use slotdb_sim::simulation::{Fault, NodeFault, RunReport, Scenario, Simulation, Target, run_scenario};
-use slotdb_sim::workload::create_schema;
+use slotdb_sim::workload::{create_schema, create_write};
 
 use crate::direct_inserts::kill_node;
 use crate::failover::SECOND;
@@ -64,6 +65,21 @@ fn version_rises_only_after_the_last_node_is_upgraded() {
         assert_eq!(list_versions(&simulation), [Some(V5); 3], "seed {seed}");
         simulation.run_to_end().unwrap();
     }
+}
+
+#[test]
+fn purge_is_invalid_until_the_version_has_risen() {
+    let mut simulation = start_old_cluster(0);
+    let old_index = upgrade_all_but_one(&mut simulation);
+    let count_rejected_purges = |simulation: &mut Simulation| {
+        let rejected_count = simulation.get_statistics().rejected_count;
+        simulation.run_scripts([0], |_| vec![create_write(Operation::Purge { position: None })]).unwrap();
+        simulation.get_statistics().rejected_count - rejected_count
+    };
+    assert_eq!(count_rejected_purges(&mut simulation), 1);
+    replace_node(&mut simulation, old_index, V5);
+    simulation.run_for(11 * SECOND).unwrap();
+    assert_eq!(count_rejected_purges(&mut simulation), 0);
 }
 
 /// The last old node is paused until the version has risen.

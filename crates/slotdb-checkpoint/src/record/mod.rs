@@ -1,5 +1,7 @@
 //! The checkpoint object and the names of the objects that it refers to.
 
+mod legacy;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,15 +12,15 @@ use slotdb_format::codec::{
     encode_object_of_version, get_format_version,
 };
 use slotdb_format::ids::{CheckpointNumber, SlotNumber};
-use slotdb_format::log::{Floor, Format2Cursor, LogCursor, LogHead, LogPoint};
+use slotdb_format::log::{Floor, LogCursor, LogHead, LogPoint};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::SharedBase;
 use slotdb_lsm::table::{Manifest, TableCache, TableName, TableReader};
-use slotdb_txn::{Catalog, Checkpoint, Format1Catalog, Format2Catalog};
+use slotdb_txn::{Catalog, Checkpoint};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ports::StorageError;
-use crate::retained::{RetainedCheckpoint, RetainedHistory, UnarchivedLog, get_checkpoint_path};
+use crate::retained::{RetainedCheckpoint, RetainedHistory, get_checkpoint_path};
 
 /// The floor of a backup or restore names this checkpoint until the copy is complete.
 pub const INCOMPLETE_COPY: CheckpointNumber = CheckpointNumber(u64::MAX);
@@ -49,17 +51,8 @@ impl CheckpointRecord {
         let version = get_format_version(bytes)?;
         let mut has_hashed_keys = version == HASHED_KEYS_VERSION;
         let (mut record, next_due_at): (Self, _) = match version {
-            // Its tables are due to be rewritten.
-            1 => {
-                let record: Format2Record<Format1Catalog> = decode_object(ObjectKind::Checkpoint, bytes)?;
-                (record.convert(), Some(Timestamp(0)))
-            }
-            // The sweep is due to erase its copies of row content, also if the database is idle.
-            2 => {
-                let (record, _): (Format2Record<Format2Catalog>, Option<Timestamp>) =
-                    decode_object(ObjectKind::Checkpoint, bytes)?;
-                (record.convert(), Some(Timestamp(0)))
-            }
+            // The tables of format 1 are due to be rewritten, and the sweep to erase the copies of row content in both.
+            1 | 2 => (legacy::decode_record(version, bytes)?, Some(Timestamp(0))),
             FORMAT_VERSION | HASHED_KEYS_VERSION => decode_object(ObjectKind::Checkpoint, bytes)?,
             _ => {
                 let (mut record, next_due_at, extension): (Self, _, _);
@@ -120,38 +113,6 @@ impl CheckpointRecord {
     pub fn decode_manifest(&self) -> Result<Manifest, StorageError> {
         Manifest::decode(&self.engine.metadata)
             .map_err(|source| StorageError::Damaged { path: get_checkpoint_path(self.number), source })
-    }
-}
-
-/// A record of format 1 or 2. It retains every checkpoint from `oldest_number` on, and the slots after that one.
-#[derive(Deserialize)]
-struct Format2Record<StoredCatalog> {
-    number: CheckpointNumber,
-    cursor: Format2Cursor,
-    oldest_number: CheckpointNumber,
-    oldest_cursor: Format2Cursor,
-    collected_below: SlotNumber,
-    catalog: StoredCatalog,
-    engine: EngineState,
-}
-
-impl<StoredCatalog: Into<Catalog>> Format2Record<StoredCatalog> {
-    fn convert(self) -> CheckpointRecord {
-        let Self { number, oldest_number, collected_below, catalog, engine, .. } = self;
-        let (cursor, start): (LogCursor, LogCursor) = (self.cursor.into(), self.oldest_cursor.into());
-        let mut history = RetainedHistory { floor_cursor: start, ..RetainedHistory::default() };
-        if start.head.position < cursor.head.position {
-            let oldest = RetainedCheckpoint {
-                number: oldest_number,
-                base_id: None,
-                cursor: start,
-                log_bytes: 0,
-                checksum: None,
-            };
-            history.checkpoints.push(oldest);
-            history.unarchived = Some(UnarchivedLog { start, end: cursor.head.position });
-        }
-        CheckpointRecord { number, cursor, collected_below, catalog: Arc::new(catalog.into()), engine, history }
     }
 }
 
