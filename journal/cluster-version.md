@@ -40,4 +40,8 @@ the leader's hold of direct writes for a search of the last second, and the refu
 Keys `02` and `03` of keyspace 7, the restart of an unhashed purge and the purge's probe were to go as well. They stayed: 0.4.0 has stored expiries by text, and purges that 0.3.0 logged or
 finished, and without that code `slotdb purge` would report such keys as erased.
 
+**Two omissions that a tester, a model, found.** There was a fourth way past the entry: a backup's archive continues past its checkpoint, and 0.4.0's `restore` panicked at the raise.
+The archive block with the entry now has envelope 5. And the refusal of a purge below version 5 was only in the new sequencer, so a leader of 0.4.0 ran it and erased less.
+The client and the probe now refuse it too, as they do a position that a purge at version 4 has passed.
+
 **A wrong guess.** The entry at position 1 of a new database looked harmless. It shifts every random draw of the simulation, and four tests with fixed seeds and two pinned failing seeds changed their result.

@@ -1,7 +1,8 @@
 //! The version of a database, which decides what its nodes may store and send.
 //!
 //! Invariant: every slot, checkpoint and peer link that carries the entry of a raise, or anything after it, has at
-//! least the raised version. A release that lacks that version therefore stops before the entry, and cannot take over.
+//! least the raised version, and so has the archive block with that entry.
+//! A release that lacks that version therefore stops before the entry, and cannot take over.
 
 use std::fmt;
 
@@ -17,6 +18,9 @@ use crate::planted_bugs::{PlantedBug, is_planted};
 /// The keyspace of the catalog, and the key in it whose value is the version.
 pub const CATALOG_KEYSPACE: KeyspaceId = KeyspaceId(0);
 pub const CLUSTER_VERSION_KEY: &[u8] = &[0xFC];
+
+pub const PURGE_VERSION_MESSAGE: &str =
+    "cannot purge before cluster version 5; upgrade every node, and wait until `slotdb status` shows that version";
 
 /// It only rises, and each value is also the peer protocol version that a node needs to follow the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

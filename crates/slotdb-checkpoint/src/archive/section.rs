@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::{
-    BorrowedBytes, DecodeError, ObjectKind, append_value, decode_envelope, decode_object, encode_object, take_value,
+    BorrowedBytes, DecodeError, ObjectKind, append_value, decode_envelope, decode_object, encode_object,
+    encode_object_of_version, take_value,
 };
 use slotdb_format::log::{BatchHeader, CommittedBatch, LogHead};
 
@@ -26,7 +28,14 @@ pub(super) fn encode_block(batches: &[CommittedBatch]) -> Bytes {
     };
     let byte_count: usize = batches.iter().map(|batch| batch.get_byte_count() + size_of::<BatchHeader>()).sum();
     let bytes = batches.iter().fold(Vec::with_capacity(byte_count), append_batch);
-    encode_object(ObjectKind::Archive, &(bytes.len() as u32, BorrowedBytes(&lz4_flex::block::compress(&bytes))))
+    // A backup's archive continues past its checkpoint, so that checkpoint's envelope does not stop an earlier release.
+    let version =
+        batches.iter().filter_map(|batch| ClusterVersion::find_in_batch(&batch.batch)).max().unwrap_or_default();
+    encode_object_of_version(
+        ObjectKind::Archive,
+        version.get_envelope_version(),
+        &(bytes.len() as u32, BorrowedBytes(&lz4_flex::block::compress(&bytes))),
+    )
 }
 
 pub(super) fn encode_spans(spans: &[Span]) -> Bytes {
@@ -72,4 +81,24 @@ pub(super) fn decode_block_with_length(bytes: &[u8]) -> Result<(Vec<CommittedBat
         batches.push(CommittedBatch::decode(header, bytes.slice_ref(entries))?);
     }
     Ok((batches, length))
+}
+
+#[cfg(test)]
+mod tests {
+    use slotdb_format::codec::get_format_version;
+    use slotdb_format::ids::{EpochId, NodeId, SlotNumber};
+    use slotdb_format::log::{Entry, LogHead, SealedBatch};
+    use slotdb_format::time::Timestamp;
+
+    use super::*;
+
+    #[test]
+    fn block_with_a_raise_has_the_raised_version() {
+        let epoch_id = EpochId { claim_slot: SlotNumber(0), node_id: NodeId(1) };
+        for (effects, expected) in [(Vec::new(), 3), (vec![ClusterVersion::V5.to_effect()], 5)] {
+            let batch =
+                SealedBatch::seal(epoch_id, LogHead::default(), Timestamp(1), vec![Entry { origin: None, effects }]);
+            assert_eq!(get_format_version(&encode_block(&[(&batch).into()])), Ok(expected));
+        }
+    }
 }

@@ -43,7 +43,8 @@ fn database_of_release_0_4_0_opens_whole_and_rises_to_version_5() {
     assert_eq!(list_versions("checkpoints").last(), Some(&HASHED_KEYS_VERSION));
     let mut node = store.start_node(LIVE, "100");
     wait_until("a checkpoint has version 5", || list_versions("checkpoints").contains(&MAX_FORMAT_VERSION));
-    run_client(&node, &["purge", "--before-position", "17"]);
+    node.run_client(&["purge", "--before-position", "17"]).expect_error("start a purge at a later position");
+    run_client(&node, &["purge"]);
     node.stop(Signal::KILL);
 
     let node = store.start_node(LIVE, "600000");

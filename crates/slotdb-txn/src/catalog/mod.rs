@@ -13,7 +13,7 @@ use bytes::Bytes;
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use slotdb_format::cluster_version::{CLUSTER_VERSION_KEY, ClusterVersion};
+use slotdb_format::cluster_version::{CLUSTER_VERSION_KEY, ClusterVersion, PURGE_VERSION_MESSAGE};
 use slotdb_format::ids::{KeyspaceId, Position, WriterId};
 use slotdb_format::limits::MAX_TABLES;
 use slotdb_format::log::{Effect, StateKey};
@@ -56,6 +56,8 @@ pub struct Catalog {
 pub struct CatalogExtension {
     cluster_version: ClusterVersion,
     clock_log: ClockLog,
+    /// The position of the last purge before version 5.
+    v4_purge_position: Position,
 }
 
 /// The layout of a catalog in a checkpoint. The position is the last purge's.
@@ -121,6 +123,22 @@ impl Catalog {
 
     pub fn get_clock_log(&self) -> &ClockLog {
         &self.extension.clock_log
+    }
+
+    /// Fails if an earlier release could run a purge at `position`, or has begun one that makes it a no-op. Such a
+    /// release erases less. `position` is 0 for the end of the log.
+    pub(crate) fn check_purge_version(&self, position: Position) -> Result<(), InvalidInput> {
+        if self.get_cluster_version() < ClusterVersion::V5 {
+            return Err(InvalidInput::new(PURGE_VERSION_MESSAGE));
+        }
+        let old_position = self.extension.v4_purge_position;
+        if (Position(1)..=old_position).contains(&position) {
+            return Err(InvalidInput(format!(
+                "cannot purge: an earlier release has begun the purge at position {old_position}, and erases less; \
+                 start a purge at a later position"
+            )));
+        }
+        Ok(())
     }
 
     pub fn get_extension(&self) -> &CatalogExtension {
@@ -207,7 +225,12 @@ impl Catalog {
             (CATALOG, [], Some(value)) => self.retention = decode_stored_value(value),
             (CATALOG, PURGE_KEY, Some(value)) => self.raise_purge_position(decode_stored_value(value)),
             (CATALOG, WRITER_DAY_KEY, Some(value)) => self.first_writer_day = decode_stored_value(value),
-            (CATALOG, CLUSTER_VERSION_KEY, Some(value)) => self.extension.cluster_version = decode_stored_value(value),
+            (CATALOG, CLUSTER_VERSION_KEY, Some(value)) => {
+                if self.extension.cluster_version < ClusterVersion::V5 {
+                    self.extension.v4_purge_position = self.purge_position;
+                }
+                self.extension.cluster_version = decode_stored_value(value);
+            }
             (CATALOG, CLOCK_LOG_KEY, Some(value)) => self.extension.clock_log = decode_stored_value(value),
             (CATALOG, DROP_KEY, Some(value)) => {
                 let (name, position): (Name, _) = decode_stored_value(value);

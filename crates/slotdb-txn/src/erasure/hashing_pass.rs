@@ -103,12 +103,6 @@ impl Snapshot {
         Ok(decode_request(self.get_record(&REQUEST_KEY).await?))
     }
 
-    /// The position up to which keys are or will be hashed. The base of a purge may precede the request.
-    pub(crate) async fn read_hashing_target(&self) -> Result<Position, LoadError> {
-        let progress = decode_progress(self.get_record(&PROGRESS_KEY).await?);
-        Ok(self.read_hashing_request().await?.max(progress.finished_position))
-    }
-
     /// Whether the checkpoint has the result of [`end_text_expiries`].
     pub(crate) async fn permits_hashed_expiries(&self) -> Result<bool, LoadError> {
         Ok(self.get_record(&TEXT_EXPIRY_KEY).await?.is_some())

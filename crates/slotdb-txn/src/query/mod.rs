@@ -53,7 +53,7 @@ impl Snapshot {
                 QueryResult::SplitKeys(Box::pin(self.find_split_keys(keyspace, range, *part_count as usize)).await?)
             }
             Query::PurgeCheck { position } => {
-                self.require_hashing_request(*position).await.map(|()| QueryResult::PurgeCheck)?
+                self.catalog.check_purge_version(*position).map(|()| QueryResult::PurgeCheck)?
             }
             Query::WrittenHead | Query::IsCommitted { .. } => {
                 return Err(InvalidInput::new("the end of the log cannot be read from a snapshot").into());
@@ -77,19 +77,6 @@ impl Snapshot {
             }
         };
         Ok(ReadResponse { position: self.position, time: self.time, result })
-    }
-
-    /// Fails if a purge of release 0.3.0 has passed `position`, since another one at `position` would change nothing.
-    async fn require_hashing_request(&self, position: Position) -> Result<(), RequestError> {
-        let purge_position = self.catalog.get_purge_position();
-        if position > purge_position || position <= self.read_hashing_target().await? {
-            return Ok(());
-        }
-        Err(InvalidInput(format!(
-            "cannot purge: release 0.3.0 has logged the purge at position {purge_position}, which hashes no keys; \
-             start a purge at a later position"
-        ))
-        .into())
     }
 
     async fn execute_get(

@@ -1,7 +1,6 @@
 //! Changes to the catalog: tables, indexes and settings. A drop is one entry, whatever the size of what it drops.
 
 use bytes::Bytes;
-use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::{MAX_INDEXES_PER_TABLE, MAX_TABLES};
 use slotdb_format::log::{Effect, StateKey, StoredValue};
@@ -71,11 +70,8 @@ pub(super) fn start_purge(view: &View<'_, '_>, position: Option<Position>) -> Re
     }
     let key = StateKey { keyspace: CATALOG, key: Bytes::from_static(PURGE_KEY) };
     let is_new = position > view.catalog.get_purge_position();
-    // A checkpointer of release 0.4.0 would finish the purge, and erase less.
-    if is_new && view.catalog.get_cluster_version() < ClusterVersion::V5 {
-        let message =
-            "a purge needs cluster version 5; upgrade every node, and wait until `slotdb status` shows that version";
-        return Err(InvalidInput::new(message).into());
+    if is_new {
+        view.catalog.check_purge_version(position)?;
     }
     Ok(if is_new { vec![create_effect(key, &position), create_hashing_request(position)] } else { Vec::new() })
 }

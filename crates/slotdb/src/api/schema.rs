@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use slotdb_format::cluster_version::{ClusterVersion, PURGE_VERSION_MESSAGE};
 use slotdb_format::model::{Name, Operation, Query, QueryResult};
 use slotdb_format::writer_day::WriterDay;
 
@@ -158,9 +159,13 @@ impl Database {
         Ok(position.unwrap_or(own_position))
     }
 
-    /// Fails with [`Error::InvalidInput`] if the node knows that a purge at `position` would not hash its keys.
+    /// Fails with [`Error::InvalidInput`] if the node knows that a purge at `position` would erase less than it promises.
     #[doc(hidden)]
     pub async fn check_purge(&self, position: Option<Position>) -> Result<()> {
+        // A node of release 0.4.0 passes the check itself.
+        if self.get_status().await?.cluster_version < ClusterVersion::V5.to_number() {
+            return Err(InvalidInput::new(PURGE_VERSION_MESSAGE).into());
+        }
         let query = Query::PurgeCheck { position: position.unwrap_or_default() };
         self.with_consistency(Consistency::Local).query(query).await.map(drop)
     }
