@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use chrono::{DateTime, SecondsFormat};
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use indicatif::HumanBytes;
 use serde_json::json;
 use slotdb::model::Query;
@@ -67,7 +67,6 @@ pub async fn purge_history(
     let prompt = format!("Erase all history and all conflicts before {end}? Nothing can then restore them.");
     args.confirmation.require_confirmation(&prompt).await?;
     let (before_position, options) = (args.before_position.map(Position), connection.load_options()?);
-    check_nodes(&list_nodes(&database, connection).await?, &options, before_position).await?;
     let position = database.start_purge(before_position).await?;
     eprintln!("erasing the history before position {position}; this continues if the command is interrupted");
 
@@ -77,14 +76,8 @@ pub async fn purge_history(
              A sealed database keeps the values, so then purge its successor and delete its prefix"
         )
     };
-    let to_unhashed =
-        |error: anyhow::Error| Incomplete::new(&error, "keys may remain unhashed until a new `slotdb purge`");
     // After an error, the wait for each node shows which of them has failed.
     while database.get_retention().await.is_ok_and(|status| status.erased_position < position) {
-        // A node of release 0.3.0 may lead a part of the purge, and be gone at its end.
-        if let Err(error @ Error::InvalidInput(_)) = database.check_purge(Some(position)).await {
-            return Err(to_unhashed(error.into()).into());
-        }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     let to_incomplete = |error: anyhow::Error| Incomplete::new(&error, &unfinished());
@@ -99,9 +92,6 @@ pub async fn purge_history(
         }
     }
     ensure!(absent_nodes.len() < addresses.len(), to_incomplete(anyhow!("no node has answered")));
-    // A node of release 0.3.0 may have returned or taken over since the first check.
-    let confirmed_nodes = addresses.iter().filter(|address| !absent_nodes.contains(address));
-    check_nodes(confirmed_nodes, &options, Some(position)).await.map_err(to_unhashed)?;
     database.with_consistency(Consistency::Local).query(Query::KeyErasure { position }).await.map_err(|error| {
         match error {
             Error::InvalidInput(cause) => Incomplete::new(
@@ -120,22 +110,6 @@ pub async fn purge_history(
 /// The nodes of `connection`, and their leader.
 async fn list_nodes(database: &Database, connection: &ConnectArgs) -> slotdb::Result<BTreeSet<String>> {
     Ok(connection.nodes.iter().cloned().chain(database.get_status().await?.leader_address).collect())
-}
-
-/// Fails if one of `addresses` refuses a purge at `position`. A node that does not answer prevents none.
-async fn check_nodes(
-    addresses: impl IntoIterator<Item = &String>,
-    options: &ConnectOptions,
-    position: Option<Position>,
-) -> anyhow::Result<()> {
-    let check_node = async |address: &String| match Database::connect_lazily([address.as_str()], options.clone())?
-        .check_purge(position)
-        .await
-    {
-        Err(error @ Error::InvalidInput(_)) => Err(error).context(address.clone()),
-        _ => Ok(()),
-    };
-    try_join_all(addresses.into_iter().map(check_node)).await.map(drop)
 }
 
 enum Erasure {
