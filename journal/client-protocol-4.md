@@ -40,3 +40,15 @@ while a strong read shows no later commit. The tests are in `current_position.rs
 A selection is a field of `Query::Scan`, so barriers, rights, history and read-your-writes apply unchanged. An operand is parsed once for a page; parsing it for
 each row would let a 64 KiB operand cost gigabytes on a page of small rows. A split takes the samples that compaction already stores, and moves each to the
 next live key, so that it shows no deleted key and each bound is a key in every client.
+
+An index scan of 50,000 of 1,000,000 rows of 270 bytes touches almost every block of the table. On the emulator without latency, from a cold node, one run each:
+
+| Version | GETs with a cache of 2,048 MiB | With 32 MiB |
+|---|---|---|
+| 0.4.0 | 17,272 | 20,976 |
+| The keys of each group sorted | 17,814 | 21,933 |
+| Also neighbouring blocks read together, and each row taken while its block is cached | 342 | 8,363 |
+
+Sorting alone was a wrong guess: concurrent misses of one block already shared a request. The small cache probably evicts blocks before their rows are taken; that was not traced.
+On the same rows, with a warm cache, the dev profile and a loaded machine, a count took 0.15 to 0.21 s and an unindexed search 1.6 to 1.9 s.
+Eight parts of a split had 118,000 to 134,000 rows. The tests are in `large_scans.rs` of `slotdb-store`.

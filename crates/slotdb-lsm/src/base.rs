@@ -98,6 +98,16 @@ pub trait BaseReader: Send + Sync {
         async move { Ok(self.get_with_priority(key, priority).await?.as_ref().map(Record::get_header)) }.boxed()
     }
 
+    /// Caches the blocks of the first of the ascending `keys`, at most `max_block_count`, and reads neighbouring blocks
+    /// with one request. Returns how many keys it covered, which is at least one.
+    fn prefetch_blocks<'a>(
+        &'a self,
+        keys: &'a [&'a StateKey],
+        max_block_count: usize,
+    ) -> BoxFuture<'a, Result<usize, LoadError>> {
+        std::future::ready(Ok(keys.len().min(max_block_count))).boxed()
+    }
+
     /// The number of sorted runs. Run 0 is the newest, and its entries hide those of later runs.
     fn get_run_count(&self) -> usize;
 

@@ -1,6 +1,7 @@
 //! The state at one checkpoint. It reads a fixed set of immutable tables, so it returns that state
 //! or, once a table is deleted or damaged, an error.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -117,6 +118,31 @@ impl TableReader {
         Ok(None)
     }
 
+    /// See [`BaseReader::prefetch_blocks`].
+    async fn load_key_blocks(&self, keys: &[&StateKey], max_block_count: usize) -> Result<usize, TableError> {
+        let (mut blocks_by_table, mut block_count, mut key_count) = (BTreeMap::new(), 0, 0);
+        while key_count < keys.len() && block_count < max_block_count {
+            let StateKey { keyspace, ref key } = *keys[key_count];
+            let (hash, tables) = (KeyHash::new(keyspace, key), self.find_tables(keys[key_count]));
+            let all_metadata = try_join_all(tables.iter().map(|table| table.load_metadata(ReadPriority::Bulk))).await?;
+            // The newest table that may have the key almost always does.
+            let mut candidates = tables.into_iter().zip(all_metadata);
+            if let Some((table, metadata)) =
+                candidates.find(|(_, metadata)| metadata.filter.may_contain(keyspace, key, hash))
+            {
+                let location = metadata.locate_block(metadata.index.find_block(keyspace, key));
+                let (_, locations) = blocks_by_table.entry(table.name).or_insert((table, Vec::<PartLocation>::new()));
+                if locations.last().is_none_or(|last| last.block_index != location.block_index) {
+                    locations.push(location);
+                    block_count += 1;
+                }
+            }
+            key_count += 1;
+        }
+        let loads = blocks_by_table.values().map(|(table, locations)| table.load_parts(locations, ReadPriority::Bulk));
+        try_join_all(Vec::from_iter(loads)).await.map(|_| key_count)
+    }
+
     async fn load_record(&self, key: &StateKey, priority: ReadPriority) -> Result<Option<Record>, TableError> {
         let Some(entry) = self.load_entry(key, ReadDepth::Values, priority).await? else { return Ok(None) };
         let Some(extent) = entry.locate_value() else { return Ok(entry.block.get_record(entry.index)) };
@@ -196,6 +222,14 @@ impl BaseReader for TableReader {
         priority: ReadPriority,
     ) -> BoxFuture<'a, Result<Option<RecordHeader>, LoadError>> {
         async move { Ok(self.load_entry(key, ReadDepth::Headers, priority).await?.and_then(|entry| entry.get_header())) }.map_err(|error| self.record_error(error)).boxed()
+    }
+
+    fn prefetch_blocks<'a>(
+        &'a self,
+        keys: &'a [&'a StateKey],
+        max_block_count: usize,
+    ) -> BoxFuture<'a, Result<usize, LoadError>> {
+        self.load_key_blocks(keys, max_block_count).map_err(|error| self.record_error(error)).boxed()
     }
 
     fn get_run_count(&self) -> usize {

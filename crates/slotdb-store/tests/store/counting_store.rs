@@ -1,4 +1,4 @@
-//! A store that counts the bytes of its GET responses.
+//! A store that counts its GET responses and their bytes.
 //!
 //! Over an in-memory store a GET is ready at its first poll, so it is never hedged and the count is independent of timing.
 
@@ -16,12 +16,17 @@ use object_store::{
 #[derive(Debug)]
 pub struct CountingStore {
     inner: Arc<dyn ObjectStore>,
+    read_count: AtomicU64,
     read_bytes: AtomicU64,
 }
 
 impl CountingStore {
     pub fn new(inner: Arc<dyn ObjectStore>) -> Self {
-        Self { inner, read_bytes: AtomicU64::new(0) }
+        Self { inner, read_count: AtomicU64::new(0), read_bytes: AtomicU64::new(0) }
+    }
+
+    pub fn get_read_count(&self) -> u64 {
+        self.read_count.load(Ordering::Relaxed)
     }
 
     pub fn get_read_bytes(&self) -> u64 {
@@ -39,6 +44,7 @@ impl fmt::Display for CountingStore {
 impl ObjectStore for CountingStore {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let response = self.inner.get_opts(path, options).await?;
+        self.read_count.fetch_add(1, Ordering::Relaxed);
         self.read_bytes.fetch_add(response.range.end - response.range.start, Ordering::Relaxed);
         Ok(response)
     }

@@ -9,7 +9,8 @@ use slotdb_checkpoint::read_newest;
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind, StorageProfile};
 use slotdb_format::ids::Position;
 use slotdb_format::model::{
-    ChangeKind, Consistency, KeyRange, Operation, Query, QueryResult, ReadRequest, TableOptions, WatchQuery,
+    ChangeKind, Comparison, Consistency, FieldFilter, KeyRange, Operation, Query, QueryResult, ReadRequest, ScanOutput,
+    Selection, TableOptions, WatchQuery,
 };
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{Refusal, RequestError};
@@ -253,6 +254,30 @@ async fn a_scan_whose_replay_is_too_large_is_answered_in_parts() {
         assert!(page_count > 3, "{page_count} reverse pages at position {position}");
         assert_eq!(reversed, Vec::from_iter(rows.into_iter().rev()));
         assert_eq!(scan(&limited, true).await.unwrap().0, reversed);
+    }
+}
+
+#[tokio::test]
+async fn a_count_whose_replay_is_too_large_adds_up_over_its_parts() {
+    let mut database = TestDatabase::create().await;
+    database.run_rounds(2).await;
+    database.write_batches(30).await;
+    let cache = create_table_cache(database.client.clone(), &StorageConfig::default());
+    let history = History::new(database.client.clone(), cache, 1).with_max_replay_bytes(2000);
+    let consistency = Consistency::AtPosition(database.cursor.head.position);
+    for filters in [Vec::new(), vec![FieldFilter::new("position", Comparison::Greater, "0")]] {
+        let selection = Some(Arc::new(Selection { filters, output: ScanOutput::Count }));
+        let (mut next_range, mut counts) = (Some(KeyRange::all()), Vec::new());
+        while let Some(range) = next_range {
+            let selection = selection.clone();
+            let query = Query::Scan { table: TABLE.into(), index: None, range, is_reverse: false, limit: 1, selection };
+            let result = history.execute_read(&create_request(query, consistency)).await.unwrap().result;
+            let QueryResult::Count { row_count, remaining } = result else { panic!("expected a count") };
+            counts.push(row_count);
+            next_range = remaining;
+        }
+        assert!(counts.len() > 3, "{counts:?}");
+        assert_eq!(counts.iter().sum::<u64>(), database.history.last().unwrap().len() as u64);
     }
 }
 

@@ -6,5 +6,6 @@ mod counting_store;
 mod erasure;
 mod history;
 mod large_replays;
+mod large_scans;
 mod protocol;
 mod user_text;

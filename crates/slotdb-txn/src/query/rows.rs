@@ -61,21 +61,36 @@ impl RowReader<'_> {
             missing_indexes.extend(record.is_none().then_some(rows.len()));
             rows.push(record.map_or(FoundRow::Absent, |record| self.convert_record(key, record)));
         }
-        if !missing_indexes.is_empty() {
-            let found_bytes: usize = rows.iter().map(FoundRow::get_byte_count).sum();
-            let lookup_count = missing_indexes.len().min(MAX_CONCURRENT_LOOKUPS);
-            self.reserve(held_bytes + found_bytes + lookup_count * HEADER_READ_BYTES)?;
-            // In key order, the keys of a block are consecutive. A first pass over every n-th key requests distinct
-            // blocks at once, and the next pass finds them in the cache.
-            missing_indexes.sort_unstable_by_key(|index| &keys[*index]);
-            let stride = missing_indexes.len().div_ceil(lookup_count);
-            for offset in 0..stride {
-                let indexes = missing_indexes[offset..].iter().step_by(stride);
-                let headers = indexes.clone().map(|index| reader.get_header(&keys[*index], self.priority));
-                for (header, index) in try_join_all(headers.collect::<Vec<_>>()).await?.into_iter().zip(indexes) {
-                    rows[*index] = self.convert_header(&keys[*index], header);
+        missing_indexes.sort_unstable_by_key(|index| &keys[*index]);
+        let missing_keys = Vec::from_iter(missing_indexes.iter().map(|index| &keys[*index]));
+        let lookup_bytes = missing_keys.len().min(MAX_CONCURRENT_LOOKUPS) * HEADER_READ_BYTES;
+        let mut start = 0;
+        while start < missing_keys.len() {
+            let found_rows = rows.iter().filter(|row| matches!(row, FoundRow::Present(_)));
+            self.reserve(held_bytes + found_rows.map(FoundRow::get_byte_count).sum::<usize>() + lookup_bytes)?;
+            // Many keys are read a group of blocks at a time, and each row is taken while its block is still cached.
+            let is_prefetched = missing_keys.len() > MAX_CONCURRENT_READS;
+            let key_count = match is_prefetched {
+                true => reader.prefetch_blocks(&missing_keys[start..], MAX_CONCURRENT_LOOKUPS).await?,
+                false => missing_keys.len(),
+            };
+            for indexes in missing_indexes[start..start + key_count].chunks(MAX_CONCURRENT_LOOKUPS) {
+                let headers =
+                    Vec::from_iter(indexes.iter().map(|index| reader.get_header(&keys[*index], self.priority)));
+                for (header, &index) in try_join_all(headers).await?.into_iter().zip(indexes) {
+                    rows[index] = match self.convert_header(&keys[index], header) {
+                        FoundRow::Unread(..=MAX_SHARED_VALUE_BYTES)
+                            if is_prefetched
+                                && let Some(record) = reader.get_cached(&keys[index])
+                                && let FoundRow::Present(row) = self.convert_record(&keys[index], record) =>
+                        {
+                            FoundRow::Present(detach_row(row))
+                        }
+                        row => row,
+                    };
                 }
             }
+            start += key_count;
         }
         Ok(rows)
     }
