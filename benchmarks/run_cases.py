@@ -211,7 +211,13 @@ FIELDS: dict[str, list[str]] = {
     "http_watch": ["http_watch_count", "http_watch_p50_ms", "http_watch_p99_ms"],
     "refused": ["refused_count", "unknown_count", "failed_transaction_count", "failed_read_count"],
     "bucket": ["bucket_writes_per_second", "get_requests_per_second", "throttled_request_count", "bucket_megabytes"],
-    "harness": ["worker_cpu_cores", "emulator_cpu_cores", "parent_cpu_cores", "emulator_lag_p99_ms", "recovery_and_check_s"],
+    "harness": [
+        "worker_cpu_cores",
+        "emulator_cpu_cores",
+        "parent_cpu_cores",
+        "emulator_lag_p99_ms",
+        "recovery_and_check_s",
+    ],
     "memory": ["node_max_rss_mib"],
     "failed": ["unknown_count", "failed_write_p50_ms", "failed_write_p99_ms"],
 }

@@ -4,6 +4,7 @@ The published 53 ms is for orders of 256 bytes without an index. `--preset natio
 This entry has the choices that the targets left open, the cost of the harness, and the baseline of release 0.4.0 (`fad6f5e`).
 
 Every figure is one run on an idle machine with 32 virtual cores, with the new workers and `--node-binary`. No run had a violation.
+The runs at scales 0.2 and 0.3, the profiles at 0.3 and 0.55, and the cases without the preset copied the log during the load.
 Times are in ms, and a pair is p50 / p99. Latencies leave out failed writes. The names are cases of `benchmarks/run_cases.py`.
 
 ## Choices
