@@ -34,6 +34,8 @@ use crate::workload::Workload;
 /// More events than this in one run mean that some process is spinning.
 const MAX_EVENT_COUNT: u64 = 5_000_000;
 const MAX_TRACE_LINE_CHARACTERS: usize = 600;
+/// If this environment variable is set, every simulation is traced.
+pub const TRACE_VARIABLE: &str = "SLOTDB_SIM_TRACE";
 
 /// Runs the scenario's workload and faults, ends the faults, and checks progress and recovery.
 pub fn run_scenario(scenario: Scenario) -> CheckResult<RunReport> {
@@ -99,7 +101,7 @@ impl Simulation {
             machines,
             clients,
             hasher: Xxh3Default::new(),
-            is_traced: false,
+            is_traced: std::env::var_os(TRACE_VARIABLE).is_some(),
             poll_interval: recovery::POLL_INTERVAL,
             samples: None,
         }

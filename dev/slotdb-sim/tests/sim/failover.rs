@@ -10,6 +10,8 @@ use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
 use slotdb_sim::stalls::find_longest_stall;
 use slotdb_sim::workload::{SEATS, Workload, create_order, create_read, create_scan, create_schema};
 
+use crate::seed_runner::check_seeds;
+
 pub const SECOND: Duration = Duration::from_secs(1);
 const PARTITION: NodeFault =
     NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
@@ -362,10 +364,15 @@ fn candidate_without_a_store_is_left_after_a_second_despite_earlier_failovers() 
 
 #[test]
 fn overlapping_faults_stall_a_healthy_node_for_under_three_and_a_half_seconds() {
-    for seed in 10..34 {
+    let limit = SECOND * 7 / 2;
+    let measure_stall = |seed| {
         let stall = find_longest_stall(seed).unwrap();
-        assert!(stall.duration < SECOND * 7 / 2, "{stall:#?}");
-    }
+        if stall.duration >= limit {
+            println!("{stall:#?}");
+        }
+        stall.duration
+    };
+    check_seeds(10..34, measure_stall, |duration| *duration < limit);
 }
 
 #[test]

@@ -25,6 +25,7 @@ mod planted_progress_bugs;
 mod request_faults;
 mod retirement;
 mod scenarios;
+mod seed_runner;
 mod seeds;
 mod segment_model;
 mod slow_leaders;

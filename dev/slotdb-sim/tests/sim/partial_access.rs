@@ -12,6 +12,7 @@ use slotdb_sim::workload::{
 };
 
 use crate::failover::{SECOND, start_cluster, wait_for_successor};
+use crate::seed_runner::check_seeds;
 use crate::zonal::create_policy;
 
 const SEED_COUNT: u64 = 4;
@@ -264,18 +265,15 @@ fn gets_of_tables_that_are_slow_for_every_node_depose_nobody() {
 
 #[test]
 fn gets_of_tables_that_are_mostly_slow_for_every_node_depose_nobody() {
-    let mut takeovers = Vec::new();
-    for (delay_ms, percentage) in [(3000, 50), (3000, 80), (3000, 95), (30_000, 80), (30_000, 95)] {
-        for seed in 0..10 {
+    let count_epochs = |seed| {
+        [(3000, 50), (3000, 80), (3000, 95), (30_000, 80), (30_000, 95)].map(|(delay_ms, percentage)| {
             let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
             delay_table_gets(&mut simulation, Target::AllNodes, delay_ms, percentage);
             run_with_slow_load(&mut simulation, leader_index, 120_000);
-            if simulation.get_statistics().epoch_count > 1 {
-                takeovers.push((delay_ms, percentage, seed));
-            }
-        }
-    }
-    assert_eq!(takeovers, []);
+            simulation.get_statistics().epoch_count
+        })
+    };
+    check_seeds(0..10, count_epochs, |epoch_counts| *epoch_counts == [1; 5]);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
 
 use crate::failover::{SECOND, start_cluster};
+use crate::seed_runner::check_seeds;
 
 /// Delays every request of the first leader, or of all nodes, by each of `delays_ms` for a second.
 fn count_epochs(seed: u64, is_shared: bool, delays_ms: impl Iterator<Item = u64>) -> u64 {
@@ -29,30 +30,27 @@ fn iter_rising_delays_ms() -> impl Iterator<Item = u64> {
 
 #[test]
 fn leader_whose_requests_slow_down_gradually_is_replaced() {
-    for seed in 0..5 {
-        assert_eq!(count_epochs(seed, false, iter_rising_delays_ms()), 2, "seed {seed}");
-    }
+    check_seeds(0..5, |seed| count_epochs(seed, false, iter_rising_delays_ms()), |epoch_count| *epoch_count == 2);
 }
 
 #[test]
 fn store_that_slows_down_and_recovers_for_every_node_deposes_nobody() {
-    for seed in 0..10 {
-        let delays_ms = iter_rising_delays_ms().chain(vec![2000; seed as usize]).chain([0; 10]);
-        assert_eq!(count_epochs(seed, true, delays_ms), 1, "seed {seed}");
-    }
+    let run_seed =
+        |seed| count_epochs(seed, true, iter_rising_delays_ms().chain(vec![2000; seed as usize % 10]).chain([0; 10]));
+    check_seeds(0..10, run_seed, |epoch_count| *epoch_count == 1);
 }
 
 #[test]
 fn slow_leader_is_replaced_among_sporadic_delays() {
-    for seed in 0..5 {
+    let run_seed = |seed| {
         let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
         for kind in ["PUT probe", "GET tables"] {
             let sporadic_delays = NodeFault::DelayRequests { kind, delay: 2 * SECOND, percentage: 5 };
             simulation.inject_fault(Fault::Node(Target::AllNodes, sporadic_delays));
         }
-        let epoch_count = run_with_delays(&mut simulation, Target::Node(leader_index), iter_rising_delays_ms());
-        assert!(epoch_count > 1, "seed {seed}: the slow leader is kept");
-    }
+        run_with_delays(&mut simulation, Target::Node(leader_index), iter_rising_delays_ms())
+    };
+    check_seeds(0..5, run_seed, |epoch_count| *epoch_count > 1);
 }
 
 /// Such probes time out early, until the follower repeats its test with the whole timeout.

@@ -9,6 +9,7 @@ use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target, run
 use slotdb_sim::workload::create_order;
 
 use crate::failover::{SECOND, start_cluster, wait_for_successor};
+use crate::seed_runner::check_seeds;
 
 const STEP: Duration = Duration::from_millis(10);
 const SEED_COUNT: u64 = 5;
@@ -200,19 +201,20 @@ fn node_that_was_slow_reads_the_log_promptly_once_it_is_cut_off() {
 
 #[test]
 fn slow_cluster_replaces_a_lost_leader_and_recovers_its_speed() {
-    for seed in 0..SEED_COUNT {
+    let measure_failovers = |seed| {
         let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, 4));
         starve_leaders(&mut simulation, 4, 300, &mut Random::new(seed));
-        for (follower_count, max_duration) in [(2, 3 * SECOND / 2), (1, SECOND / 2)] {
+        [2, 1].map(|follower_count| {
             simulation.run_for(SECOND / 2).unwrap();
             let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
             let kill = NodeFault::Kill { downtime: 600 * SECOND, closes_sockets: false };
             simulation.inject_fault(Fault::Node(Target::Leaders, kill));
             let duration = wait_for_successor(&mut simulation, leader_index, follower_count);
-            assert!(duration <= max_duration, "seed {seed} took {duration:?}");
             simulation.run_for(15 * SECOND).unwrap();
-        }
-    }
+            duration
+        })
+    };
+    check_seeds(0..SEED_COUNT, measure_failovers, |[first, second]| *first <= 3 * SECOND / 2 && *second <= SECOND / 2);
 }
 
 /// Every batch from the bucket is decoded on another thread and applied in a step of its own.

@@ -7,6 +7,7 @@ use slotdb_sim::environment::{RequestFailure, RequestFault};
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
 
 use crate::failover::{SECOND, start_cluster};
+use crate::seed_runner::check_seeds;
 
 const SEED_COUNT: u64 = 10;
 const STEP: Duration = Duration::from_millis(5);
@@ -37,9 +38,8 @@ fn start_takeover(simulation: &mut Simulation) -> usize {
     simulation.list_nodes(NodeRole::Candidate)[0]
 }
 
-fn check_durations(limit: Duration, measure_duration: impl Fn(u64) -> Duration) {
-    let durations: Vec<_> = (0..SEED_COUNT).map(measure_duration).collect();
-    assert!(durations.iter().all(|duration| *duration < limit), "a takeover exceeds {limit:?}: {durations:?}");
+fn check_durations(limit: Duration, measure_duration: impl Fn(u64) -> Duration + Sync) {
+    check_seeds(0..SEED_COUNT, measure_duration, |duration| *duration < limit);
 }
 
 fn measure_takeover_with_stalls(seed: u64, kind: &'static str) -> Duration {
@@ -56,7 +56,7 @@ fn only_candidate_takes_over_although_half_of_its_fences_hang() {
 
 /// Each fence that lands counts as progress, although the takeover needs all of them.
 #[test]
-#[should_panic(expected = "a takeover exceeds 5s")]
+#[should_panic(expected = "seeds fail")]
 fn known_issue_candidate_whose_fences_mostly_hang_is_replaced() {
     check_durations(5 * SECOND, |seed| {
         let candidate_index = start_takeover(&mut start_slow_cluster(seed, 3).0);
