@@ -9,18 +9,17 @@ use slotdb_format::time::Instant;
 
 use crate::backoff::Backoff;
 
-/// A slot's requests then follow the backoff alone. Half of all requests can hang without exhausting it.
-const MAX_EARLY_HEDGE_COUNT: u32 = 16;
-/// The early hedges of a fence are at least this fraction of its first hedge delay apart.
+/// A slot's requests then follow the backoff alone. If half of all requests hang, one slot in 2^34 exhausts it.
+const MAX_EARLY_HEDGE_COUNT: u32 = 32;
+/// The early hedges of a fence are at least this fraction of a PUT's typical latency apart.
 const MIN_EARLY_HEDGE_SHARE: f64 = 0.125;
-/// While a larger share of the hedged fences is undecided, they may be queued, or the store may fail for all of them.
-const MAX_EARLY_HEDGE_SHARE: f64 = 0.75;
 
 /// How long a request may go unanswered before it is sent again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct HedgeDelays {
     pub(crate) get: Duration,
     fence: Duration,
+    typical_put: Duration,
     /// Replaces the backoff between the later PUTs of a fence, once the hedges of other fences have landed.
     pub(crate) early_fence: Option<Duration>,
 }
@@ -28,18 +27,24 @@ pub struct HedgeDelays {
 impl HedgeDelays {
     /// A takeover waits for its slowest fence, so a fence is sent again soon after most others have landed.
     pub fn new(get: &LatencyEstimator, put: &LatencyEstimator) -> Self {
-        Self { get: get.get_hedge_delay(), fence: put.get_high() * 5 / 4, early_fence: None }
+        Self {
+            get: get.get_hedge_delay(),
+            fence: put.get_high() * 5 / 4,
+            typical_put: put.get_typical(),
+            early_fence: None,
+        }
     }
 
     /// A takeover needs every fence, so with a backoff its duration would grow exponentially with the attempts of its
-    /// worst slot. The undecided slots instead share the request rate of the first hedges.
+    /// worst slot. Instead, each overtaking hedge allows the undecided slots two more in each typical PUT latency.
     ///
     /// Hedges would only lengthen a queue. So `overtaking_count` counts those that landed before any response to the
     /// first PUT of their slot, which does not happen in a queue.
     pub(crate) fn with_early_hedges(self, overtaking_count: usize, undecided_count: usize) -> Self {
-        let share = undecided_count as f64 / (overtaking_count + undecided_count) as f64;
-        let get_delay = || self.fence.mul_f64(share.max(MIN_EARLY_HEDGE_SHARE));
-        Self { early_fence: (share <= MAX_EARLY_HEDGE_SHARE).then(get_delay), ..self }
+        let share = undecided_count as f64 / (2 * overtaking_count) as f64;
+        let delay = (overtaking_count > 0).then(|| self.typical_put.mul_f64(share.max(MIN_EARLY_HEDGE_SHARE)));
+        // The backoff sends the second hedge after twice the delay of the first.
+        Self { early_fence: delay.filter(|delay| *delay < self.fence * 2), ..self }
     }
 }
 
