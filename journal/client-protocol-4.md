@@ -29,11 +29,15 @@ that form, and `FailureReason` is matched exhaustively by users' programs. `Fail
 | The position of a strong listing of tables | Prints a change that a follower had read from the bucket |
 | A strong snapshot | Exits in a stall. With retries, it skips the writes that are sent during the stall |
 | The end of the batches in flight | Not built alone: a successor can give those positions to later writes, which would be skipped |
-| That end with its running hash, confirmed once it is decided | Chosen: `Query::WrittenHead`, then `Query::IsCommitted` |
+| That end with its running hash, confirmed once it is decided; otherwise the committed position | Prints an earlier batch in flight, which a follower had read, if a successor discards only a later one |
+| The end and hash of each batch in flight; the start is the last that commits | Chosen: `Query::WrittenHeads`, then `Query::IsCommitted` |
 
-If a successor discards the last batch in flight, the watch starts at the committed position. It then prints an earlier batch in flight that did commit.
-A running watch also exited in a stall that outlasted its timeout, because a leader with a batch in flight is not known to be fresh. It now repeats its read
-while a strong read shows no later commit. The tests are in `current_position.rs` of `slotdb-cli`.
+A barrier of peer protocol 5 lists those batches. A node or leader of 0.4.0 does not, so the watch then takes a strong snapshot, and prints its start only once writes
+commit. A node that no longer has the batch in memory refuses `IsCommitted`; it used to answer no, which also printed old changes.
+
+A running watch also exited in a stall that outlasted its timeout, because a leader with a batch in flight is not known to be fresh. Repeating its read while a
+strong read showed no later commit was not enough: a leader whose window of slots is full has no slot to probe, and serves no strong read. The watch now waits while a node
+answers a status request. The tests are in `current_position.rs` of `slotdb-cli`.
 
 ## Scans
 

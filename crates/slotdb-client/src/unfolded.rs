@@ -166,7 +166,7 @@ impl UnfoldedInserts {
             | Query::KeyErasure { .. }
             | Query::Retention
             | Query::PurgeCheck { .. }
-            | Query::WrittenHead
+            | Query::WrittenHeads
             | Query::IsCommitted { .. }
             | Query::SplitKeys { .. }
             | Query::TableCreation { .. }

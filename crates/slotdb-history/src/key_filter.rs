@@ -41,7 +41,7 @@ impl KeyFilter {
             | Query::KeyErasure { .. }
             | Query::Retention
             | Query::PurgeCheck { .. }
-            | Query::WrittenHead
+            | Query::WrittenHeads
             | Query::IsCommitted { .. }
             | Query::SplitKeys { .. }
             | Query::TableCreation { .. }

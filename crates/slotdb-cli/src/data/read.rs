@@ -234,6 +234,9 @@ pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut P
         }
         result = start.wait_for_position(database) => result.context(stop_message)?,
     };
+    if after != start.get_expected_position() {
+        print_message(format!("a write in flight was discarded; watching table {names} after position {after}"));
+    }
     printed_position.store(after.0, Relaxed);
     let mut watch = database.watch_tables(options, after);
     for _ in 0..args.limit.unwrap_or(u64::MAX) {

@@ -1,53 +1,50 @@
 //! Where a watch without `--after` starts, and how it outlasts a stall of writes.
 //!
 //! Invariant: it prints no change that a client had read before its start, and every change that is sent afterwards.
-//! A follower can read a batch from the bucket before the leader knows of its commit, so the start is after all
-//! batches in flight. It is fixed at once, although those may stall.
+//! A follower can read a batch from the bucket before the leader knows of its commit, so the start is after the last
+//! batch in flight that commits. Those batches are listed at once, although they may stall.
 
-use slotdb::model::{Query, QueryResult, WrittenHead};
+use slotdb::model::{Query, QueryResult, ReadResponse, WrittenHead};
 use slotdb::{Consistency, Database, Error, Position, RefusalReason, TableChangeSet, Watch};
+
+use super::output::print_message;
 
 pub struct WatchStart {
     pub committed_position: Position,
-    /// The end of the batches that were in flight.
-    head: Option<WrittenHead>,
+    /// The ends of the batches that were in flight, in ascending order.
+    heads: Vec<WrittenHead>,
 }
 
 impl WatchStart {
     /// `after` replaces the end of the log.
     pub async fn read(database: &Database, after: Option<Position>) -> slotdb::Result<Self> {
         let Some(committed_position) = after else {
-            let response = database.query(Query::WrittenHead).await?;
-            let head = if let QueryResult::WrittenHead(head) = response.result { Some(head) } else { None };
-            let head = head.filter(|head| head.position > response.position);
-            return Ok(Self { committed_position: response.position, head });
+            let response = repeat_query(database, Query::WrittenHeads).await?;
+            let heads = if let QueryResult::WrittenHeads(heads) = response.result { heads } else { Vec::new() };
+            return Ok(Self { committed_position: response.position, heads });
         };
-        Ok(Self { committed_position, head: None })
+        Ok(Self { committed_position, heads: Vec::new() })
     }
 
     /// The start, unless a successor discards a batch in flight.
     pub fn get_expected_position(&self) -> Position {
-        self.head.map_or(self.committed_position, |head| head.position)
+        self.heads.last().map_or(self.committed_position, |head| head.position)
     }
 
-    /// Waits until the batches in flight are decided, for as long as the nodes answer reads.
+    /// Waits until the batches in flight are decided. Later writes may have the positions of the discarded ones.
     pub async fn wait_for_position(&self, database: &Database) -> slotdb::Result<Position> {
-        let Some(head) = self.head else { return Ok(self.committed_position) };
         let snapshot = database.with_consistency(Consistency::StrongSnapshot);
-        loop {
-            match snapshot.query(Query::IsCommitted { head }).await {
-                Ok(response) if response.result == QueryResult::IsCommitted(true) => return Ok(head.position),
-                // Later writes may have the positions of the discarded batches.
-                Ok(_) => return Ok(self.committed_position),
-                Err(Error::Refused(RefusalReason::Unavailable(_))) => _ = database.query(Query::WrittenHead).await?,
-                Err(error) => return Err(error),
+        for &head in self.heads.iter().rev() {
+            if repeat_query(&snapshot, Query::IsCommitted { head }).await?.result == QueryResult::IsCommitted(true) {
+                return Ok(head.position);
             }
         }
+        Ok(self.committed_position)
     }
 }
 
 /// The next change set. While writes stall, a node cannot confirm that a watch has missed nothing, and refuses its
-/// reads. They are repeated for as long as a strong read shows no commit after the watch's position.
+/// reads. They are repeated for as long as no strong read shows a commit after the watch's position.
 pub async fn wait_for_change_set(
     database: &Database,
     watch: &mut Watch<TableChangeSet>,
@@ -60,7 +57,21 @@ pub async fn wait_for_change_set(
                 if !has_seen_commit || watch.get_resume_position() > position =>
             {
                 // If the stall has just ended, one more read gets the commit.
-                has_seen_commit = database.query(Query::WrittenHead).await?.position > watch.get_resume_position();
+                has_seen_commit = repeat_query(database, Query::Tables).await?.position > watch.get_resume_position();
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Repeats `query` for as long as a node answers but is unavailable. A leader whose window of slots is full serves no
+/// strong read.
+async fn repeat_query(database: &Database, query: Query) -> slotdb::Result<ReadResponse> {
+    loop {
+        match database.query(query.clone()).await {
+            Err(Error::Refused(RefusalReason::Unavailable(cause))) => {
+                database.get_status().await?;
+                print_message(format!("the watch waits for the database: {cause}"));
             }
             result => return result,
         }

@@ -99,13 +99,55 @@ fn watch_outlasts_a_write_stall_and_prints_the_first_change_after_its_start() {
 }
 
 #[test]
+fn watch_outlasts_a_write_stall_that_stops_strong_reads() {
+    let store = Store::start();
+    let node = start_stalled_node(&store);
+    let finish_watch = start_watch(&node, "300");
+    wait_until("the leader's window of slots is full", || {
+        put_during_stall(&node, "2", "100");
+        node.run_client(&["tables", "--timeout-ms", "2000"]).exit_code != Some(0)
+    });
+    put_during_stall(&node, "2", "3000");
+    assert_eq!(finish_watch(&store, &node), 2);
+}
+
+#[test]
 fn watch_prints_a_change_at_the_position_of_a_discarded_batch() {
     let store = Store::start();
     let mut node = start_stalled_node(&store);
     put_during_stall(&node, "1", "1000");
     let finish_watch = start_watch(&node, "60000");
+    assert_eq!(finish_watch(&store, &replace_node(&store, &mut node)), 8);
+}
+
+/// Kills `node`, ends the stall and starts a successor at the same address.
+fn replace_node(store: &Store, node: &mut Server) -> Server {
     node.stop(rustix::process::Signal::KILL);
     store.emulator.clear_faults();
-    let successor = Server::start(&mut store.create_command(LIVE, &["bench", "node", "--listen", &node.addresses]));
-    assert_eq!(finish_watch(&store, &successor), 8);
+    Server::start(&mut store.create_command(LIVE, &["bench", "node", "--listen", &node.addresses]))
+}
+
+#[test]
+fn watch_omits_a_change_that_a_follower_had_read_if_only_a_later_batch_is_discarded() {
+    let store = Store::start();
+    let mut command = store.create_command(LIVE, &["bench", "node"]);
+    let mut leader = Server::start(command.args(ISOLATION).env("AWS_ACCESS_KEY_ID", "leader"));
+    run_client(&leader, &["create-table", "t"]);
+    let mut follower = store.start_node(LIVE, "100");
+    let committed_position = get_watch_position(&leader);
+    let add_fault = |kind| {
+        let fault = Fault::new(kind).with_client("leader").with_operation(Operation::Put);
+        store.emulator.add_fault(fault.with_key_substring("/log/")).unwrap()
+    };
+    let fault_id = add_fault(FaultKind::ErrorAfterApply);
+    let mut put = leader.create_client_command(&["put", "t", "1", "0"]).spawn().unwrap();
+    wait_until("the follower has read the row", || follower.run_client(&["get", "t", "1"]).exit_code == Some(0));
+    follower.stop(rustix::process::Signal::KILL);
+    add_fault(FaultKind::SlowDown);
+    store.emulator.remove_fault(fault_id).unwrap();
+    put.kill().and_then(|()| put.wait()).unwrap();
+    put_during_stall(&leader, "2", "1000");
+    assert_eq!(get_watch_position(&leader), committed_position + 2, "both batches are in flight");
+    let finish_watch = start_watch(&leader, "60000");
+    assert_eq!(finish_watch(&store, &replace_node(&store, &mut leader)), 8);
 }

@@ -117,6 +117,7 @@ impl Barriers {
                 requested_at: request.requested_at,
                 committed_position: state.get_position(),
                 uncommitted: uncommitted.clone(),
+                written_heads: batches().map(|batch| batch.get_head().into()).collect(),
             };
             match request.link {
                 Some(link) => effects.send(link, PeerMessage::Barrier(barrier, keys)),

@@ -217,11 +217,12 @@ impl Reads {
             read.needs_barrier = false;
             let request = &mut read.request;
             request.min_position = request.min_position.max(barrier.committed_position);
-            if request.query == Query::WrittenHead {
-                read.skipped_head = barrier.uncommitted.as_ref().map(|(head, _)| *head);
+            if request.query == Query::WrittenHeads && !barrier.written_heads.is_empty() {
+                read.written_heads.clone_from(&barrier.written_heads);
             } else if let Some((head, summary)) = &barrier.uncommitted {
                 // A state that lacks committed entries may also lack the table that the summary names.
                 let may_skip = matches!(request.consistency, Consistency::Strong | Consistency::StrongPage)
+                    && request.query != Query::WrittenHeads
                     && state.get_position() >= barrier.committed_position;
                 read.skipped_keys =
                     find_page_keyspace(request, state).and_then(|keyspace| keys.get(&keyspace)).cloned();
@@ -269,8 +270,18 @@ fn is_watch_ahead(query: &Query, after: Position, state: &State) -> bool {
     after > state.get_position() || tables.any(|table| state.get_catalog().find_keyspace(table, None).is_none())
 }
 
-fn convert_head(head: LogHead) -> WrittenHead {
-    WrittenHead { position: head.position, hash: head.hash.0 }
+fn plan_commit_check(head: WrittenHead, replica: &Replica) -> Plan {
+    let batch = replica.iter_backlog(Position(head.position.0.saturating_sub(1))).next();
+    // The first batch in memory also names the end of its predecessor.
+    let (position, hash) = match batch.map(|batch| &batch.encoded.header) {
+        Some(header) if header.previous_position >= head.position => (header.previous_position, header.previous_hash),
+        Some(header) => return Plan::Respond(QueryResult::IsCommitted(head == header.head.into())),
+        None => (replica.get_cursor().head.position, replica.get_cursor().head.hash),
+    };
+    if position > head.position {
+        return Plan::Reject(InvalidInput(format!("the node no longer has the batch at position {}", head.position)));
+    }
+    Plan::Respond(QueryResult::IsCommitted(head == WrittenHead { position, hash: hash.0 }))
 }
 
 fn get_max_wait(read: &ReadRetry) -> Duration {
@@ -350,13 +361,11 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
         Consistency::AtPosition(position) if position <= state.get_position() => plan_at(Some(position)),
         Consistency::AtPosition(_) => Plan::Wait(BEHIND),
         _ if state.get_position() < request.min_position => Plan::Wait(BEHIND),
-        _ if request.query == Query::WrittenHead => Plan::Respond(QueryResult::WrittenHead(convert_head(
-            read.skipped_head.unwrap_or(replica.get_cursor().head),
-        ))),
-        _ if let Query::IsCommitted { head } = request.query => {
-            let batch = replica.iter_backlog(Position(head.position.0.saturating_sub(1))).next();
-            Plan::Respond(QueryResult::IsCommitted(batch.is_some_and(|batch| convert_head(batch.get_head()) == head)))
+        _ if request.query == Query::WrittenHeads => {
+            let heads = read.written_heads.iter().filter(|head| head.position > state.get_position());
+            Plan::Respond(QueryResult::WrittenHeads(heads.copied().collect()))
         }
+        _ if let Query::IsCommitted { head } = request.query => plan_commit_check(head, replica),
         _ if is_index_rebuilding(request, state.get_catalog()) => {
             Plan::Wait("it is rebuilding the index from format 1")
         }

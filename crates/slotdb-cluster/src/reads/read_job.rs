@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::log::{Batch, LogHead};
-use slotdb_format::model::{Consistency, Query, QueryResult, ReadRequest, ReadResponse};
+use slotdb_format::model::{Consistency, Query, QueryResult, ReadRequest, ReadResponse, WrittenHead};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::{ClientResponse, EncodedPage, EncodedResponse, Refusal, RequestError};
@@ -33,6 +33,8 @@ pub struct ReadRetry {
     /// nothing that this read covers, but their log time could expire a row that it returns.
     pub(crate) skipped_head: Option<LogHead>,
     pub(crate) skipped_keys: Option<Arc<WrittenKeys>>,
+    /// From the barrier of a `Query::WrittenHeads`.
+    pub(crate) written_heads: Vec<WrittenHead>,
     /// The driver's permits for the next [`ReadJob`] of this read. They are dropped if the read must wait.
     pub permits: Option<Box<dyn Any + Send>>,
 }
@@ -61,6 +63,7 @@ impl ReadRetry {
             needs_barrier: false,
             skipped_head: None,
             skipped_keys: None,
+            written_heads: Vec::new(),
             permits: None,
         }
     }

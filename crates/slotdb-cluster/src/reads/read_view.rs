@@ -49,7 +49,7 @@ impl ReadView {
             Query::Retention
                 | Query::IsDecided { .. }
                 | Query::KeyErasure { .. }
-                | Query::WrittenHead
+                | Query::WrittenHeads
                 | Query::IsCommitted { .. }
         );
         let is_local = request.consistency == Consistency::Local && !needs_node && !reads_log;

@@ -14,6 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use slotdb_format::ids::{IntentId, KeyspaceId, Position, SlotNumber};
 use slotdb_format::log::{LogCursor, LogHead, SealedBatch};
+use slotdb_format::model::WrittenHead;
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::SubmissionGroup;
@@ -50,7 +51,8 @@ pub enum PeerMessage {
         requested_at: Instant,
         keyspaces: Vec<KeyspaceId>,
     },
-    Barrier(Barrier, BarrierKeys),
+    /// Only between [`v4`] and the link.
+    V4Barrier(v4::Barrier, BarrierKeys),
     /// Only between [`v4`] and the link.
     V4Heartbeat(Box<v4::Heartbeat>),
     /// From a leader that shuts down, it hands over to the standby.
@@ -136,6 +138,7 @@ pub enum PeerMessage {
         wall_clock: Timestamp,
     },
     Heartbeat(Box<Heartbeat>),
+    Barrier(Barrier, BarrierKeys),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -243,4 +246,6 @@ pub struct Barrier {
     /// Batches that may have landed unseen by the leader, and so may have been read from the bucket:
     /// their end and what they write.
     pub uncommitted: Option<(LogHead, Arc<WriteSummary>)>,
+    /// The end of each of those batches. Empty from a leader of release 0.4.0.
+    pub written_heads: Vec<WrittenHead>,
 }

@@ -1,14 +1,16 @@
-//! Peer protocol 4, that of release 0.4.0. It differs from version 5 in the ping and the heartbeat.
+//! Peer protocol 4, that of release 0.4.0. It differs from version 5 in the ping, the heartbeat and the barrier.
 //!
-//! Release 0.3.0 has the same version number and layout. Only the marks that 0.4.0 hides in those two messages tell the
+//! Release 0.3.0 has the same version number and layout. Only the marks that 0.4.0 hides in the first two tell the
 //! two apart.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use slotdb_format::ids::SlotNumber;
-use slotdb_format::log::LogCursor;
+use slotdb_format::ids::{Position, SlotNumber};
+use slotdb_format::log::{LogCursor, LogHead};
 use slotdb_format::time::Instant;
+use slotdb_txn::WriteSummary;
 
 use super::{CreditGrant, PeerMessage, StoreFaults};
 
@@ -44,6 +46,14 @@ pub struct Heartbeat {
     grant: CreditGrant,
 }
 
+/// See [`super::Barrier`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Barrier {
+    requested_at: Instant,
+    committed_position: Position,
+    uncommitted: Option<(LogHead, Arc<WriteSummary>)>,
+}
+
 /// The form of `message` on a link of version 4. `None` if that version has no such message.
 pub fn encode_message(message: PeerMessage) -> Option<PeerMessage> {
     use PeerMessage::*;
@@ -52,9 +62,11 @@ pub fn encode_message(message: PeerMessage) -> Option<PeerMessage> {
             Ping { address, position, sent_at, interval: interval + Duration::from_nanos(RELEASE_MARK_NANOS) }
         }
         Heartbeat(heartbeat) => V4Heartbeat(Box::new((*heartbeat).into())),
+        Barrier(super::Barrier { requested_at, committed_position, uncommitted, .. }, keys) => {
+            V4Barrier(self::Barrier { requested_at, committed_position, uncommitted }, keys)
+        }
         Forward { .. }
         | RequestBarrier { .. }
-        | Barrier(..)
         | NotLeader { .. }
         | Committed { .. }
         | Subscribe { .. }
@@ -89,6 +101,10 @@ pub fn decode_message(mut message: PeerMessage) -> Result<PeerMessage, OlderRele
     }
     match message {
         PeerMessage::V4Heartbeat(heartbeat) => Ok(PeerMessage::Heartbeat(Box::new((*heartbeat).try_into()?))),
+        PeerMessage::V4Barrier(Barrier { requested_at, committed_position, uncommitted }, keys) => {
+            let barrier = super::Barrier { requested_at, committed_position, uncommitted, written_heads: Vec::new() };
+            Ok(PeerMessage::Barrier(barrier, keys))
+        }
         message => Ok(message),
     }
 }
@@ -156,7 +172,6 @@ impl TryFrom<Heartbeat> for super::Heartbeat {
 #[cfg(test)]
 mod tests {
     use slotdb_format::codec::{decode_value, encode_value};
-    use slotdb_format::ids::Position;
 
     use super::*;
 
@@ -185,6 +200,18 @@ mod tests {
             assert_eq!(encode_value(&encode_message(message.clone()).unwrap()), bytes);
             assert_eq!(decode_bytes(&bytes), Ok(message));
         }
+    }
+
+    #[test]
+    fn barrier_has_no_written_heads() {
+        let create_message = |written_heads| {
+            let (requested_at, committed_position) = (Instant(5), Position(6));
+            let barrier = crate::wire::Barrier { requested_at, committed_position, uncommitted: None, written_heads };
+            PeerMessage::Barrier(barrier, Default::default())
+        };
+        let (message, bytes) = (create_message(vec![LogHead::default().into()]), [3, 5, 6, 0, 0]);
+        assert_eq!(encode_value(&encode_message(message).unwrap()), bytes);
+        assert_eq!(decode_bytes(&bytes), Ok(create_message(Vec::new())));
     }
 
     #[test]

@@ -29,6 +29,12 @@ pub struct LogHead {
     pub time: Timestamp,
 }
 
+impl From<LogHead> for crate::model::WrittenHead {
+    fn from(head: LogHead) -> Self {
+        Self { position: head.position, hash: head.hash.0 }
+    }
+}
+
 /// A decoded batch. It has at least one entry.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch {

@@ -119,11 +119,12 @@ pub enum Query {
     PurgeCheck {
         position: Position,
     },
-    /// The end of the batches that the leader had sent to the bucket when a strong read arrived. A client may have
-    /// read any of them, but none has a later write. It does not wait for their commit. No snapshot answers it.
-    WrittenHead,
-    /// Whether the log is known to have committed `head`. A successor may have given its positions to other entries.
-    /// No snapshot answers it.
+    /// The ends of the batches that the leader had in flight when a strong read arrived, ascending and after the
+    /// response's position. A client may have read any of them, but none has a later write. It waits for their commit
+    /// only if the leader has release 0.4.0, which does not list them. No snapshot answers it.
+    WrittenHeads,
+    /// Whether the log has committed `head`. A successor may have given its positions to other entries.
+    /// Invalid once the batch at its position has left the node's memory. No snapshot answers it.
     IsCommitted {
         head: WrittenHead,
     },
@@ -202,7 +203,7 @@ pub enum QueryResult {
     IsDecided(bool),
     KeyErasure,
     PurgeCheck,
-    WrittenHead(WrittenHead),
+    WrittenHeads(Vec<WrittenHead>),
     IsCommitted(bool),
     SplitKeys(Vec<Key>),
     /// As `Page`, for [`super::ScanOutput::Count`].

@@ -125,7 +125,7 @@ impl ReadRequest {
                 validate_count("the number of parts", *part_count as usize, 1, MAX_SPLIT_PARTS)?;
                 validate_range(table, index.as_deref(), range)
             }
-            Query::Tables | Query::PurgeCheck { .. } | Query::WrittenHead | Query::IsCommitted { .. } => Ok(()),
+            Query::Tables | Query::PurgeCheck { .. } | Query::WrittenHeads | Query::IsCommitted { .. } => Ok(()),
             Query::Results { idempotency_key, .. } => {
                 idempotency_key.as_deref().map_or(Ok(()), validate_idempotency_key)
             }

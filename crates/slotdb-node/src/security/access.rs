@@ -204,7 +204,7 @@ impl Access {
             // The connection checks whether a named token owns the id.
             Query::IsDecided { .. } => Ok(()),
             Query::KeyErasure { .. } => Err("purges".into()),
-            Query::PurgeCheck { .. } | Query::WrittenHead | Query::IsCommitted { .. } => Ok(()),
+            Query::PurgeCheck { .. } | Query::WrittenHeads | Query::IsCommitted { .. } => Ok(()),
             Query::Conflicts { .. } => Err("listing conflicts, which holds rows of all tables".into()),
         }
     }

@@ -61,7 +61,7 @@ impl WriteSummary {
             | Query::KeyErasure { .. }
             | Query::Retention
             | Query::PurgeCheck { .. }
-            | Query::WrittenHead
+            | Query::WrittenHeads
             | Query::IsCommitted { .. }
             | Query::SplitKeys { .. }
             | Query::TableCreation { .. }

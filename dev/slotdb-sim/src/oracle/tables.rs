@@ -143,7 +143,7 @@ impl Tables {
             | Query::KeyErasure { .. }
             | Query::Retention
             | Query::PurgeCheck { .. }
-            | Query::WrittenHead
+            | Query::WrittenHeads
             | Query::IsCommitted { .. }
             | Query::SplitKeys { .. }
             | Query::TableCreation { .. }

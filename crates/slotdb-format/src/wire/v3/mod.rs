@@ -9,7 +9,7 @@
 //! | `CreatePinnedIndex` | A position in the table's name |
 //! | `PurgeCheck` | A listing of no conflicts |
 //! | The `selection` of a scan, the `code` of a denial, the `cluster_version` of a status | Absent |
-//! | `WrittenHead`, `IsCommitted`, `SplitKeys` | Absent |
+//! | `WrittenHeads`, `IsCommitted`, `SplitKeys` | Absent |
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -23,7 +23,9 @@ use super::{
 use crate::cluster_version::ClusterVersion;
 use crate::codec::{DecodeError, append_value, decode_value, encode_value, get_encoded_size, take_value};
 use crate::ids::{IntentId, Position, RequestId};
-use crate::model::{Intent, KeyRange, Name, Outcome, Query, QueryResult, ReadRequest, Route, Submission, Verdict};
+use crate::model::{
+    Consistency, Intent, KeyRange, Name, Outcome, Query, QueryResult, ReadRequest, Route, Submission, Verdict,
+};
 use crate::time::Timestamp;
 
 const VERSION: u32 = 3;
@@ -156,9 +158,12 @@ impl ClientAdapter {
                     *submission = Arc::new(converted);
                 }
             }
-            ClientRequest::Read { request_id, request: ReadRequest { query, .. } } => match *query {
-                Query::Scan { selection: Some(_), .. } | Query::SplitKeys { .. } => {
-                    let cause = "it has release 0.4.0, which cannot filter, project, count or split a scan; upgrade it";
+            ClientRequest::Read { request_id, request: ReadRequest { query, consistency, .. } } => match *query {
+                Query::Scan { selection: Some(_), .. } | Query::SplitKeys { .. } | Query::IsCommitted { .. } => {
+                    let cause = match query {
+                        Query::IsCommitted { .. } => "it has release 0.4.0, which cannot confirm a batch; upgrade it",
+                        _ => "it has release 0.4.0, which cannot filter, project, count or split a scan; upgrade it",
+                    };
                     let result = Err(Refusal::Unavailable(cause.to_owned()).into());
                     return Err(Box::new(ClientResponse::Read { request_id: *request_id, result }));
                 }
@@ -166,8 +171,8 @@ impl ClientAdapter {
                     let after = position.0.saturating_add(PURGE_PROBE_FLAG).min(FEATURE_PROBE_POSITION.0 - 1);
                     *query = Query::Conflicts { after: Position(after), limit: 0 };
                 }
-                // The result has only the committed position.
-                Query::WrittenHead | Query::IsCommitted { .. } => *query = Query::Tables,
+                // The position of the result is then after all batches in flight.
+                Query::WrittenHeads => (*query, *consistency) = (Query::Tables, Consistency::StrongSnapshot),
                 _ => {}
             },
             _ => {}

@@ -55,6 +55,18 @@ fn queries_have_their_layouts_in_both_directions() {
 }
 
 #[test]
+fn start_of_a_watch_waits_for_the_batches_in_flight() {
+    let mut client = ClientAdapter::default();
+    let mut expected = create_read(Query::Tables);
+    let ClientRequest::Read { request, .. } = &mut expected else { unreachable!() };
+    request.consistency = Consistency::StrongSnapshot;
+    assert_eq!(client.encode_request(create_read(Query::WrittenHeads)), Ok(encode_value(&expected)));
+    let head = crate::model::WrittenHead { position: Position(1), hash: 2 };
+    let refusal = client.encode_request(create_read(Query::IsCommitted { head })).unwrap_err();
+    assert!(format!("{refusal:?}").contains("upgrade it"), "{refusal:?}");
+}
+
+#[test]
 fn purge_check_is_answered_with_no_conflicts() {
     let encode_result = |result| {
         EncodedResponse::new(REQUEST_ID, Ok(ReadResponse { position: Position(1), time: Timestamp(2), result })).bytes
