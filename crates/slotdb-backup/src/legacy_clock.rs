@@ -8,17 +8,17 @@ use slotdb_checkpoint::{CheckpointBucket, ListedObject, StorageError};
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::legacy::clock::{
     CLOCK_READING_PATH, LegacyClock, TIME_LAGS_PATH, convert_time_lags, decode_time_lags, encode_time_lags,
-    has_repeated_reading, is_slot_late, select_latest_reading,
+    find_preceding_slot, has_repeated_reading, is_slot_late, raise_store_time, select_latest_reading,
 };
 use slotdb_format::log::FENCE_OBJECT;
-use slotdb_format::store::{LOG_DIRECTORY, ObjectName, PutCondition};
+use slotdb_format::store::{LOG_DIRECTORY, ObjectName, PutCondition, StoredObject};
 use slotdb_format::stored::clock_log::{ClockLog, InvalidTimes};
 use slotdb_format::time::Timestamp;
 use slotdb_store::{ObjectClient, read_wall_clock};
 
 pub async fn read_legacy_clock(client: &ObjectClient) -> Result<LegacyClock, StorageError> {
     let lease_path = ObjectName::Lease.to_string();
-    let (lease, copy) = futures::try_join!(client.get_object(&lease_path), client.get_object(CLOCK_READING_PATH))?;
+    let (lease, copy) = futures::try_join!(client.get_object(&lease_path), read_clock_reading(client))?;
     let lease = lease.map(|lease| select_latest_reading(lease, copy));
     let is_last_slot_late = lease.as_ref().is_some_and(has_repeated_reading) && is_last_slot_late(client).await?;
     // A leader adds a lag to this object before its lease stops showing it.
@@ -31,6 +31,16 @@ pub(crate) fn convert_legacy_clock(clock: &LegacyClock, head_time: Timestamp) ->
     let mut log = clock.to_clock_log();
     log.invalid_times.add_ranges(clock.find_unrecorded_period(head_time, read_wall_clock()));
     log
+}
+
+async fn read_clock_reading(client: &ObjectClient) -> Result<Option<StoredObject>, StorageError> {
+    let Some(mut object) = client.get_object(CLOCK_READING_PATH).await? else { return Ok(None) };
+    if let Some(slot_number) = find_preceding_slot(&object)
+        && let Some(slot) = client.get_object(&ObjectName::Slot(slot_number).to_string()).await?
+    {
+        raise_store_time(&mut object, slot_number, &slot);
+    }
+    Ok(Some(object))
 }
 
 /// `false` if every data slot has been collected.

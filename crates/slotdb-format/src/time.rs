@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// A reading of the store's clock that took longer than this, as across a pause, is discarded.
-pub const MAX_CLOCK_SAMPLE_DURATION: Duration = Duration::from_secs(3);
-/// The resolution of an object's modification time.
+/// The resolution of a `Date` header and of an object's modification time.
 pub const STORE_RESOLUTION: Duration = Duration::from_secs(1);
 /// Clocks that differ by at most this much agree.
 pub const MAX_CLOCK_SKEW_MS: i64 = 2000;

@@ -56,7 +56,7 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes, faults: InjectedFau
     let probe = async { tokio::try_join!(bucket.probe_for_node(), bucket.read_database_id()) };
     // The error of the probe explains a bucket that cannot be used, so it takes precedence.
     let (probe_result, backup_result) = tokio::join!(probe, refuse_backup(&bucket));
-    let (_, database_id) = probe_result.map_err(convert_error)?;
+    let ((), database_id) = probe_result.map_err(convert_error)?;
     backup_result?;
     let database_id = select_database(&options, database_id).await?;
     let zonal = Zonal::open(&options, database_id).await?;

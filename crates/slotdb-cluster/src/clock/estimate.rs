@@ -81,7 +81,8 @@ pub(super) fn compute_log_time(previous: &Estimate, current: &ClockSample) -> Es
     if let Some(real_time) = real_time {
         let (min_ms, max_ms) = match previous.record.is_confirmed {
             true => (advance.min_elapsed_ms, advance.max_elapsed_ms),
-            false => (advance.elapsed_ms, advance.elapsed_ms),
+            // A step must not hide that the lag has exceeded the skew, since that makes times invalid.
+            false => (advance.elapsed_ms, advance.elapsed_ms - lag_ms.clamp(0, MAX_CORRECTION_MS)),
         };
         let elapsed_ms = real_time.get_offset_ms(previous.time) - lag_ms;
         if (min_ms - MAX_CORRECTION_MS..=max_ms + MAX_CORRECTION_MS).contains(&elapsed_ms)

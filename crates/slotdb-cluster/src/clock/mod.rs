@@ -5,6 +5,8 @@
 
 mod estimate;
 mod legacy;
+#[cfg(test)]
+mod model_tests;
 mod peers;
 #[cfg(test)]
 mod tests;

@@ -11,7 +11,7 @@ use crate::log::Slot;
 use crate::store::StoredObject;
 use crate::stored::clock_log::{ClockLog, ClockRecord, InvalidTimes};
 use crate::stored::lease::{
-    ClockReading, MAX_READING_ERROR_MS, decode_clock_reading, decode_holder, decode_renewed_at,
+    ClockReading, MAX_READING_ERROR_MS, decode_body, decode_clock_reading, decode_holder, decode_renewed_at,
 };
 use crate::time::{MAX_CLOCK_SKEW_MS, MAX_DRIFT_DIVISOR, Timestamp};
 
@@ -101,6 +101,24 @@ pub fn select_latest_reading(lease: StoredObject, other: Option<StoredObject>) -
     other.filter(is_later).unwrap_or(lease)
 }
 
+/// The last slot that had landed before the reading in the object `clock-reading`, if it could show a lag.
+pub fn find_preceding_slot(clock_reading: &StoredObject) -> Option<SlotNumber> {
+    let (lease, reading) = decode_body(&clock_reading.bytes).ok()?;
+    let is_late = clock_reading.modified_at.get_offset_ms(reading?.log_time) > MAX_CLOCK_SKEW_MS;
+    lease.resume_slot.0.checked_sub(1).filter(|_| is_late).map(SlotNumber)
+}
+
+/// A leader of release 0.4.0 without GETs extrapolates `store_time`. The modification time of `slot`, from
+/// [`find_preceding_slot`], is a true lower bound however late a PUT lands.
+pub fn raise_store_time(clock_reading: &mut StoredObject, slot_number: SlotNumber, slot: &StoredObject) {
+    if let Ok((lease, Some(reading))) = decode_body(&clock_reading.bytes)
+        && is_slot_late(slot_number, slot) == Some(true)
+        && (reading.store_time..=clock_reading.modified_at).contains(&slot.modified_at)
+    {
+        clock_reading.bytes = lease.encode(Some(ClockReading { store_time: slot.modified_at, ..reading }));
+    }
+}
+
 pub fn encode_time_lags(time_lags: &InvalidTimes) -> Bytes {
     encode_object(ObjectKind::TimeLags, time_lags)
 }
@@ -121,7 +139,8 @@ pub fn convert_time_lags(object: &StoredObject) -> InvalidTimes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::NodeId;
+    use crate::ids::{EpochId, NodeId};
+    use crate::log::{Entry, EpochHeader, LogHead, SealedBatch};
     use crate::stored::lease::Lease;
     use crate::time::Instant;
 
@@ -158,6 +177,28 @@ mod tests {
             let [wall_clock, store_time] = [wall_ms, store_ms].map(|offset_ms| log_time.add_offset_ms(offset_ms));
             let record = convert_reading(ClockReading { log_time, wall_clock, store_time });
             assert_eq!(record.is_accurate(), is_accurate, "{wall_ms} {store_ms}");
+        }
+    }
+
+    /// The slot has log time 50 s and was stored at 54 s. With right clocks, the next reading is not before that.
+    #[test]
+    fn late_slot_shows_a_lag_only_if_it_was_stored_after_the_log_time_of_the_next_reading() {
+        let epoch_id = EpochId { claim_slot: SlotNumber(0), node_id: NodeId(1) };
+        let header = EpochHeader { slot_number: SlotNumber(1), epoch_id, window: 4, complete_below: SlotNumber(1) };
+        let entries = vec![Entry { origin: None, effects: Vec::new() }];
+        let batch = SealedBatch::seal(epoch_id, LogHead::default(), Timestamp(50_000), entries);
+        let bytes = Slot::Data { header, batches: vec![batch.encoded] }.encode().concat().into();
+        let slot = StoredObject { bytes, version: Default::default(), modified_at: Timestamp(54_000) };
+        for (reading_ms, stored_ms, is_accurate) in
+            [(54_000, 60_000, true), (50_000, 54_000, false), (50_000, 53_000, true)]
+        {
+            let time = Timestamp(reading_ms);
+            let reading = ClockReading { log_time: time, wall_clock: time, store_time: time };
+            let bytes = Lease::new_without_holder(SlotNumber(2)).encode(Some(reading));
+            let mut object = StoredObject { bytes, version: Default::default(), modified_at: Timestamp(stored_ms) };
+            raise_store_time(&mut object, SlotNumber(1), &slot);
+            let log = LegacyClock { lease: Some(object), ..LegacyClock::default() }.to_clock_log();
+            assert_eq!(log.record.is_accurate(), is_accurate, "stored_ms is {stored_ms}");
         }
     }
 

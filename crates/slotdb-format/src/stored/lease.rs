@@ -69,7 +69,7 @@ pub fn decode_renewed_at(bytes: &[u8]) -> Option<Instant> {
     Some(decode_body(bytes).ok()?.0.renewed_at)
 }
 
-fn decode_body(bytes: &[u8]) -> Result<(Lease, Option<ClockReading>), DecodeError> {
+pub(crate) fn decode_body(bytes: &[u8]) -> Result<(Lease, Option<ClockReading>), DecodeError> {
     match get_format_version(bytes)? {
         1 => Ok((decode_object(ObjectKind::Lease, bytes)?, None)),
         2 => decode_object(ObjectKind::Lease, bytes),

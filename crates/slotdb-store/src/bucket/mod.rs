@@ -61,7 +61,6 @@ pub use measurement::{RequestOutcome, TimedRequest};
 pub use options::{BucketError, BucketOptions, Credentials};
 pub use providers::{parse_bucket_url, parse_endpoint};
 pub(crate) use retry::retry_request;
-pub use startup::ClockSample;
 
 use counters::RequestCounters;
 use environment::Environment;

@@ -15,14 +15,14 @@ use object_store::path::Path;
 use object_store::{Error, Extensions, GetOptions, PutMode};
 use parking_lot::Mutex;
 use slotdb_format::store::{PutCondition, StoredObject};
-use slotdb_format::time::{MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, StoreClockSample, Timestamp};
+use slotdb_format::time::{MAX_CLOCK_SKEW_MS, StoreClockSample, Timestamp};
 use tokio_util::sync::CancellationToken;
 
 use super::options::BucketClass;
 use super::probe_paths::{PROBE_DIRECTORY, create_probe_path, is_probe_path};
 use super::request_kind::RequestKind;
 use super::retry::{MAX_DELAY, attempt_put};
-use super::{Bucket, BucketError, ClockSample, retry_request, to_stored_object};
+use super::{Bucket, BucketError, retry_request, to_stored_object};
 
 const CONCURRENT_CREATE_COUNT: usize = 3;
 /// The content of every object after its first write.
@@ -60,12 +60,11 @@ struct Probe<'a> {
     /// Cancelled once the clean-up need not be awaited.
     detachment: CancellationToken,
     garbage_paths: Mutex<Vec<Path>>,
-    clock_sample: Mutex<Option<ClockSample>>,
 }
 
 impl Bucket {
     /// Fails with [`BucketError::WriteNotVisible`] if the whole probe should be repeated.
-    pub(super) async fn run_probe(&self, cleanup: Cleanup) -> Result<ClockSample, BucketError> {
+    pub(super) async fn run_probe(&self, cleanup: Cleanup) -> Result<(), BucketError> {
         let paths: [Path; 6] = std::array::from_fn(|_| create_probe_path());
         let [raced, replaced, kept, overwritten, deleted, bulk_deleted] = paths.clone();
         let mut probe = Probe {
@@ -76,7 +75,6 @@ impl Bucket {
             writable_times: HashMap::new(),
             detachment: CancellationToken::new(),
             garbage_paths: Mutex::new(paths.into()),
-            clock_sample: Mutex::default(),
         };
         let check_kinds = async {
             probe.create_objects().await?;
@@ -87,8 +85,7 @@ impl Bucket {
         let deletions =
             garbage_paths.into_iter().map(|path| probe.run_delete(path, RequestKind::Delete, &probe.detachment));
         let deletions = join_all(deletions).await.into_iter().map(|result| result.map(drop));
-        result.and(select_error(deletions))?;
-        Ok(probe.clock_sample.into_inner().expect("the check of GET has passed"))
+        result.and(select_error(deletions))
     }
 
     /// One attempt, of two round trips, of the checks on which the safety of a zonal log depends.
@@ -231,21 +228,16 @@ impl Probe<'_> {
         let extensions = put.await?.extensions;
         let object = self.read_object(path).await?;
         require_visible(object.bytes == "overwritten")?;
-        self.check_date(&extensions, object.modified_at).map(drop)
+        self.check_date(&extensions, object.modified_at)
     }
 
     async fn check_get(&self) -> Result<(), BucketError> {
         let (bucket, path, absent_path) = (self.bucket, &self.objects.raced, create_probe_path());
         let read_present = retry_request(|| async {
-            let started_at = Instant::now();
             let Some(response) = bucket.start_get(path, GetOptions::new()).await? else { return Ok(None) };
-            let (taken_at, metadata, extensions) = (Instant::now(), response.meta.clone(), response.extensions.clone());
-            if taken_at - started_at > MAX_CLOCK_SAMPLE_DURATION {
-                return Err(BucketError::Timeout { path: path.clone(), timeout: MAX_CLOCK_SAMPLE_DURATION });
-            }
+            let (metadata, extensions) = (response.meta.clone(), response.extensions.clone());
             let object = to_stored_object(metadata, bucket.limit_duration(path, 0, response.bytes()).await??);
-            let store_time = self.check_date(&extensions, object.modified_at)?;
-            *self.clock_sample.lock() = Some(ClockSample { started_at, taken_at, store_time });
+            self.check_date(&extensions, object.modified_at)?;
             Ok(Some(object))
         });
         let (present, absent) = futures::try_join!(read_present, retry_request(|| bucket.get_object(&absent_path)))?;
@@ -253,18 +245,18 @@ impl Probe<'_> {
         require_answer(absent.is_none(), "it returned an object that was never written")
     }
 
-    /// Returns the `Date` of the response with `extensions`. Log time follows it, and a proxy may have set it.
-    fn check_date(&self, extensions: &Extensions, modified_at: Timestamp) -> Result<Timestamp, BucketError> {
+    /// Checks the `Date` of the response with `extensions`. Log time follows it, and a proxy may have set it.
+    fn check_date(&self, extensions: &Extensions, modified_at: Timestamp) -> Result<(), BucketError> {
         require_answer(modified_at != Timestamp(0), "it has no Last-Modified header")?;
         if self.bucket.is_in_memory() {
-            return Ok(Timestamp(0) + std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+            return Ok(());
         }
         let sample = extensions.get::<StoreClockSample>();
         let date = sample.ok_or(BucketError::WrongAnswer("it has no Date header, which row expiry needs"))?.store_time;
         let offset_ms = date.get_offset_ms(modified_at);
         let max_offset_ms = self.started_at.elapsed().as_millis() as i64 + MAX_CLOCK_SKEW_MS;
         match (-MAX_CLOCK_SKEW_MS..=max_offset_ms).contains(&offset_ms) {
-            true => Ok(date),
+            true => Ok(()),
             false => Err(BucketError::ContradictoryDate { offset_ms }),
         }
     }

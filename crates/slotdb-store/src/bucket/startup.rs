@@ -1,13 +1,10 @@
 //! What a process establishes before it uses a bucket: that the store passes the probe, and which database the
 //! prefix holds.
 
-use std::time::Instant;
-
 use object_store::path::Path;
 use slotdb_format::codec::{ObjectKind, decode_object, encode_object};
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::store::PutCondition;
-use slotdb_format::time::{self, StoreClockSample, Timestamp};
 
 use super::options::BucketClass;
 use super::probe::Cleanup;
@@ -16,22 +13,6 @@ use super::session::parse_zone_id;
 use super::{Bucket, BucketError, parse_bucket_url};
 
 const DATABASE_OBJECT: &str = "database";
-
-/// The store's clock read `store_time`, rounded down to a second, at some moment from `started_at` to `taken_at`.
-#[derive(Clone, Copy, Debug)]
-pub struct ClockSample {
-    pub started_at: Instant,
-    pub taken_at: Instant,
-    pub store_time: Timestamp,
-}
-
-impl ClockSample {
-    /// The same sample on the monotonic clock of a state machine.
-    pub fn convert_instants(self, convert_instant: impl Fn(Instant) -> time::Instant) -> StoreClockSample {
-        let [sent_at, answered_at] = [self.started_at, self.taken_at].map(convert_instant);
-        StoreClockSample { sent_at, answered_at, store_time: self.store_time }
-    }
-}
 
 impl Bucket {
     /// Returns `None` if no database was created under this prefix. Fails on a newer format.
@@ -56,12 +37,12 @@ impl Bucket {
     /// Fails unless the store enforces conditional PUTs and a checksum, and answers every kind of request that slotdb
     /// sends to a bucket of this class.
     pub async fn check_requirements(&self) -> Result<(), BucketError> {
-        self.repeat_probe(Cleanup::Awaited).await.map(drop)
+        self.repeat_probe(Cleanup::Awaited).await
     }
 
     /// [`Self::check_requirements`] for a process that keeps running. If the store delays the deletion of the probe's
     /// objects, as one does that accepts one write a second to a key, it returns before that.
-    pub async fn probe_for_node(&self) -> Result<ClockSample, BucketError> {
+    pub async fn probe_for_node(&self) -> Result<(), BucketError> {
         self.repeat_probe(Cleanup::DetachedIfDelayed).await
     }
 
@@ -75,7 +56,7 @@ impl Bucket {
         }
     }
 
-    async fn repeat_probe(&self, cleanup: Cleanup) -> Result<ClockSample, BucketError> {
+    async fn repeat_probe(&self, cleanup: Cleanup) -> Result<(), BucketError> {
         if self.class == BucketClass::Regional {
             self.refuse_directory_bucket()?;
         }

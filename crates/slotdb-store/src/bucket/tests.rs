@@ -107,18 +107,12 @@ async fn the_probe_survives_transient_errors_and_reads_the_store_clock() {
     let year_ms = 365 * 86_400_000;
     emulator.set_clock_offset_ms(year_ms).unwrap();
     emulator.add_fault(Fault::new(FaultKind::LostReply).with_operation(Operation::Put).with_count(4)).unwrap();
-    let sample = open_bucket(&emulator, "db").probe_for_node().await.unwrap();
+    let bucket = open_bucket(&emulator, "db");
+    bucket.probe_for_node().await.unwrap();
+    let sample = bucket.get_clock_sample().unwrap();
     let local_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
     assert!((sample.store_time.0 as i64 - year_ms - local_ms).abs() < 120_000);
     assert_eq!(emulator.get_counters().object_count, 0);
-}
-
-#[tokio::test]
-async fn slow_puts_do_not_widen_the_clock_sample() {
-    let emulator = start_emulator();
-    emulator.add_fault(Fault::new(FaultKind::Delay { delay_ms: 2500 }).with_operation(Operation::Put)).unwrap();
-    let sample = open_bucket(&emulator, "db").probe_for_node().await.unwrap();
-    assert!(sample.taken_at - sample.started_at < Duration::from_millis(2500));
 }
 
 #[tokio::test]
@@ -150,7 +144,7 @@ async fn a_directory_bucket_is_refused_as_the_main_bucket() {
     let emulator = start_emulator();
     let options = &*open_bucket(&emulator, "db").options;
     let bucket = Bucket::open(&BucketOptions { url: "s3://main--az1--x-s3/db".to_owned(), ..options.clone() }).unwrap();
-    for result in [bucket.probe_for_node().await.map(drop), bucket.check_requirements().await] {
+    for result in [bucket.probe_for_node().await, bucket.check_requirements().await] {
         assert!(result.unwrap_err().to_string().contains("main--az1--x-s3 is a directory bucket"));
     }
 }
