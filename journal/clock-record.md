@@ -42,6 +42,14 @@ Each of those could fail while commits continued, and a successor had to guess. 
 - The peers' range corrected the store's time whenever the wall clock was outside the store's range. With a store 300 ms ahead, three idle nodes logged 12 records in 100 s
   (`constant_skew_adds_no_entries_to_an_idle_log`). It now does so only if the peers contradict the wall clock.
 - A returning third clock could step log time by 1.5 s back to a lag of 1.9 s, which hid that the lag had been 3.4 s. The model found an accepted time that was 3,377 ms off, in 1 of 5,000 seeds.
+- Two wrong machines outvoted the store, and logged a lag of -108 minutes. Their right successor kept that lag, since its wall clock explained the step (1 of 12,000 seeds). Now only the store can.
+
+The `tester2` tester, a model, then found four more:
+
+- A write that had reached the scheduler before the claim got the last batch's time if a pause came between the two, and a seat was held twice. Writes now stay with the leader until its sequencer runs.
+- `time-lags` was read once, at the start, on the guess that a follower sees each later lag itself. A paused one does not. It is now read until the version is raised.
+- A new database started at the lower end of the store's range, so a store 1.5 s behind made every time invalid.
+- A start took a wall clock 0.9 s ahead for a step, and lost the width of a sample. Restarts between two such machines added up to a lag of 3.2 s.
 
 ## Results
 

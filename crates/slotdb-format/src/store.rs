@@ -72,6 +72,8 @@ pub enum ObjectName {
     ResumeSlot,
     Floor,
     DirectPath,
+    /// Only release 0.4.0 adds to it, and it counts only at cluster version 4.
+    TimeLags,
     /// One version of the abort list.
     AbortList(u64),
     /// The name of a PUT whose condition cannot hold. No such object exists.
@@ -113,6 +115,7 @@ impl fmt::Display for ObjectName {
             Self::TableProbe => formatter.write_str("tables/probe"),
             Self::Lease => formatter.write_str("lease"),
             Self::ResumeSlot => formatter.write_str("resume-slot"),
+            Self::TimeLags => formatter.write_str(crate::legacy::clock::TIME_LAGS_PATH),
             Self::DirectPath => formatter.write_str("direct-path"),
             Self::Floor => formatter.write_str("floor"),
         }

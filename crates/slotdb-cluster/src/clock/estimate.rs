@@ -43,7 +43,7 @@ pub(super) struct Estimate {
 impl Estimate {
     /// The start of a new database.
     pub fn new(ClockSample { now, store_time, .. }: ClockSample) -> Self {
-        let time = if store_time.contains(now.wall_clock) { now.wall_clock } else { store_time.start };
+        let time = store_time.clamp(now.wall_clock);
         let record = ClockRecord { wall_offset_ms: now.wall_clock.get_offset_ms(time), ..ClockRecord::default() };
         Self { time, record, instant: now.instant, store_range: store_time }
     }
@@ -132,10 +132,13 @@ fn measure_advance(previous: &Estimate, current: &ClockSample) -> Advance {
     let elapsed_ms = match [wall_ms, max_store_ms].map(|elapsed_ms| elapsed_ms >= -MAX_CLOCK_SKEW_MS) {
         [false, false] => 0,
         [true, false] => wall_ms,
-        [true, true] if wall_ms - wall_ms / MAX_DRIFT_DIVISOR <= max_store_ms => wall_ms.min(max_store_ms),
+        [true, true] if wall_ms - max_store_ms <= MAX_CLOCK_SKEW_MS + wall_ms / MAX_DRIFT_DIVISOR => {
+            wall_ms.min(max_store_ms)
+        }
         [_, true] => min_store_ms.max(0),
     };
-    Advance { elapsed_ms, min_elapsed_ms: elapsed_ms, max_elapsed_ms: wall_ms.max(min_store_ms).max(0), store_range }
+    // The wall clock may be another machine's, so only the store can show that more time has passed.
+    Advance { elapsed_ms, min_elapsed_ms: elapsed_ms, max_elapsed_ms: elapsed_ms.max(min_store_ms), store_range }
 }
 
 /// The store's time stays at `predicted_time` unless a sample excludes that, so right clocks give exact times, and a

@@ -2,23 +2,51 @@
 //! leader that raises the version logs its own.
 
 use slotdb_format::ids::NodeId;
-use slotdb_format::legacy::clock::{LegacyClock, convert_reading, select_latest_reading};
-use slotdb_format::store::StoredObject;
+use slotdb_format::legacy::clock::{LegacyClock, convert_reading, convert_time_lags, select_latest_reading};
+use slotdb_format::store::{StoreResponse, StoredObject};
 use slotdb_format::stored::clock_log::{ClockLog, ClockRecord};
 use slotdb_format::stored::lease::{decode_clock_reading, decode_holder};
-use slotdb_format::time::Timestamp;
+use slotdb_format::time::{Instant, Timestamp};
 
+use super::REQUEST_INTERVAL;
 use super::estimate::ClockSample;
 
 pub(super) struct UnloggedClock {
     pub log: ClockLog,
     /// Its lease is the latest of another node, until this node has reached a leader or leads.
     stored: LegacyClock,
+    /// When the latest GET of `time-lags` that has been answered was sent.
+    read_at: Option<Instant>,
+    next_request_at: Instant,
 }
 
 impl UnloggedClock {
     pub fn new(stored: LegacyClock) -> Self {
-        Self { log: stored.to_clock_log(), stored }
+        Self { log: stored.to_clock_log(), stored, read_at: None, next_request_at: Instant(0) }
+    }
+
+    /// A leader of release 0.4.0 may add a lag that this node has not seen, so it reads `time-lags` until the raise.
+    pub fn poll_request(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.next_request_at;
+        if is_due {
+            self.next_request_at = now + REQUEST_INTERVAL;
+        }
+        is_due
+    }
+
+    pub fn record_time_lags(&mut self, sent_at: Instant, response: &StoreResponse) {
+        match response {
+            StoreResponse::Found(object) => {
+                self.log.invalid_times.add_ranges(convert_time_lags(object).get_ranges().to_vec())
+            }
+            StoreResponse::NotFound => {}
+            _ => return,
+        }
+        self.read_at = self.read_at.max(Some(sent_at));
+    }
+
+    pub fn has_time_lags_at(&self, instant: Instant) -> bool {
+        self.read_at.is_some_and(|read_at| instant <= read_at + 2 * REQUEST_INTERVAL)
     }
 
     /// Returns the object with the latest reading.

@@ -139,6 +139,20 @@ impl LogClock {
         }
     }
 
+    /// Whether this node knows the invalid times that a leader of release 0.4.0 had stored shortly before `instant`.
+    pub fn has_time_lags_at(&self, instant: Instant) -> bool {
+        self.unlogged.as_ref().is_none_or(|clock| clock.has_time_lags_at(instant))
+    }
+
+    /// Whether a GET of `time-lags` is due.
+    pub fn poll_time_lags_request(&mut self, now: Instant) -> bool {
+        self.head.0 > Timestamp(0) && self.unlogged.as_mut().is_some_and(|clock| clock.poll_request(now))
+    }
+
+    pub fn record_time_lags(&mut self, sent_at: Instant, response: &StoreResponse) {
+        self.unlogged.iter_mut().for_each(|clock| clock.record_time_lags(sent_at, response));
+    }
+
     /// Call it before every other method that takes the same `now`.
     pub fn observe_clocks(&mut self, now: Now) {
         let previous = std::mem::replace(&mut self.observed, now);

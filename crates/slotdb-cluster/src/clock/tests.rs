@@ -160,3 +160,41 @@ fn upgrade_refuses_the_period_without_a_reading_until_the_takeover() {
         assert_eq!(results, [true, is_valid, true], "{head_ms} {stored_ms}");
     }
 }
+
+#[test]
+fn lag_that_release_0_4_0_stores_after_the_start_is_refused_and_converted() {
+    let (mut clock, now) = take_over_at_version_4(create_lease([0; 3], 0), 900, MINUTE_MS);
+    assert!(is_time_valid(&clock, 500) && !clock.has_time_lags_at(now.instant));
+    assert_eq!([(); 2].map(|()| clock.poll_time_lags_request(now.instant)), [true, false]);
+    clock.record_time_lags(now.instant, &StoreResponse::Failed);
+    assert!(!clock.has_time_lags_at(now.instant));
+    let mut time_lags = slotdb_format::stored::clock_log::InvalidTimes::default();
+    time_lags.add_ranges([ORIGIN..=ORIGIN.add_offset_ms(600)]);
+    let object =
+        StoredObject { bytes: slotdb_format::legacy::clock::encode_time_lags(&time_lags), ..create_lease([0; 3], 0) };
+    clock.record_time_lags(now.instant, &StoreResponse::Found(object));
+    assert!(!is_time_valid(&clock, 500) && clock.has_time_lags_at(now.instant));
+    assert!(!clock.has_time_lags_at(now.instant + MAX_SAMPLE_AGE));
+}
+
+/// Two wrong machines have outvoted the store, and the next leader has right clocks.
+#[test]
+fn wrong_lag_in_the_record_does_not_move_log_time_past_the_store() {
+    let mut previous = Estimate { instant: Instant::NEVER, ..Estimate::new(create_sample([0; 3], 0)) };
+    (previous.record.wall_offset_ms, previous.record.lag_ms) = (-DAY_MS, -DAY_MS);
+    let time_ms = compute_log_time(&previous, &create_sample([MINUTE_MS; 3], 0)).time.get_offset_ms(ORIGIN);
+    assert!((MINUTE_MS - 1100..=MINUTE_MS).contains(&time_ms), "time_ms is {time_ms}");
+}
+
+#[test]
+fn new_database_is_accurate_with_any_skew_below_the_limit() {
+    for (store_ms, phase_ms) in
+        [-1800, -1500, 1500, 1800].into_iter().flat_map(|ms| [0, 499, 999].map(|phase| (ms, phase)))
+    {
+        let mut estimate = Estimate::new(create_sample([phase_ms, phase_ms, phase_ms + store_ms], 0));
+        for time_ms in (phase_ms..10_000).step_by(170) {
+            estimate = compute_log_time(&estimate, &create_sample([time_ms, time_ms, time_ms + store_ms], 0));
+            assert!(estimate.record.is_accurate(), "{store_ms} {phase_ms}: {estimate:?}");
+        }
+    }
+}

@@ -224,7 +224,7 @@ impl FoldTask {
         current_at.into_iter().for_each(|current_at| self.reservations.confirm_objects(current_at, opened_at));
     }
 
-    /// `epoch` is `None` during a takeover. No key is reserved at `log_time` unless `is_time_recorded`.
+    /// `epoch` is `None` during a takeover. No reservation or listing gets `log_time` unless `is_time_recorded`.
     pub fn run_due_work(
         &mut self,
         (now, log_time, is_time_recorded): (Instant, Timestamp, bool),
@@ -233,7 +233,7 @@ impl FoldTask {
         effects: &mut Effects,
     ) {
         self.advance_search(scheduler);
-        if !self.is_recovered {
+        if !self.is_recovered && is_time_recorded {
             self.listings.run_due_work(now, log_time, effects);
         }
         let has_capacity = self.is_fold_timely && self.is_recovered && self.queued.len() < MAX_UNDELETED_OBJECTS;

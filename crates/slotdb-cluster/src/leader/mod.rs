@@ -123,6 +123,10 @@ impl Leader {
         self.epoch.log.is_active()
     }
 
+    pub fn get_takeover_instant(&self) -> Instant {
+        self.epoch.started_at
+    }
+
     pub fn is_sequencing(&self) -> bool {
         self.scheduler.has_sequencer()
     }
@@ -521,7 +525,8 @@ impl Leader {
                 self.scheduler.request_batch();
             }
         }
-        if clock.is_current(now) {
+        // A write that waited in the scheduler for the claim would get whichever time the clock allows then.
+        if clock.is_current(now) && self.is_sequencing() {
             self.scheduler.release_writes();
         } else {
             let writer = self.get_writer().filter(|writer| writer.is_active());

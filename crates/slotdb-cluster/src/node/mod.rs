@@ -18,6 +18,7 @@ use slotdb_format::ids::SlotNumber;
 use slotdb_format::legacy::clock::LegacyClock;
 use slotdb_format::log::{LogHead, Slot};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::store::{ObjectName, StoreRequest};
 use slotdb_format::time::{Instant, Now};
 use slotdb_log::{LogError, ReaderEvent, WriterEvent};
 use slotdb_txn::Checkpoint;
@@ -31,6 +32,7 @@ use crate::follower::Follower;
 use crate::ingress::Ingress;
 use crate::leader::{Leader, LeaderContext};
 use crate::node::effects::Effects;
+use crate::node::operation::Operation;
 use crate::node::seal_wait::SealWait;
 use crate::node::versions::PeerVersions;
 use crate::placement::Advisor;
@@ -244,6 +246,10 @@ impl Node {
         let (head_time, catalog) = (self.get_log_head().time, self.replica.state.get_catalog());
         let leader = if let Role::Leader(leader) = &self.role { Some(leader) } else { None };
         self.clock.follow_log(now, (head_time, catalog), leader.is_some_and(|leader| leader.is_sequencing()));
+        if self.clock.poll_time_lags_request(now.instant) {
+            let operation = Operation::ReadTimeLags { sent_at: now.instant };
+            self.effects.start_store_request(operation, StoreRequest::Get(ObjectName::TimeLags));
+        }
         // A leader's own batches would undo each correction of its estimate that exceeds the skew.
         if !leader.is_some_and(|leader| leader.has_reached_time(head_time)) {
             self.clock.raise_time(now.instant, head_time);

@@ -20,6 +20,9 @@ pub(crate) enum Operation {
     },
     LoadForIngress(IntentId),
     LoadWriterRecords,
+    ReadTimeLags {
+        sent_at: Instant,
+    },
     /// A probe of this node's own access to the store.
     CheckAccess {
         kind: ProbeKind,

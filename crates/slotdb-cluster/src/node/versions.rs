@@ -59,7 +59,9 @@ impl Node {
         let versions = &mut self.peer_versions;
         match &mut self.role {
             Role::Leader(leader) if leader.is_active() && versions.outdated_links.is_empty() => {
-                if now - *versions.supported_since.get_or_insert(now) >= self.config.tuning.version_raise_delay {
+                if now - *versions.supported_since.get_or_insert(now) >= self.config.tuning.version_raise_delay
+                    && self.clock.has_time_lags_at(leader.get_takeover_instant())
+                {
                     tracing::info!(version = %ClusterVersion::LATEST, "raising the cluster version");
                     leader.raise_cluster_version();
                 }

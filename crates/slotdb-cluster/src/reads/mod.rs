@@ -386,6 +386,9 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
         _ if replica.get_cursor().head.time < read.min_time => {
             Plan::Wait("no leader has advanced the log to the time that the read needs")
         }
+        Consistency::AtTime(_) if !clock.has_time_lags_at(read.received_at) => {
+            Plan::Wait("it has not read the object time-lags")
+        }
         Consistency::AtTime(time) => plan_at(state.find_position_at(time)),
         Consistency::Local if !is_fresh => Plan::Wait(STALE),
         Consistency::Strong | Consistency::StrongSnapshot | Consistency::StrongPage | Consistency::Local => {

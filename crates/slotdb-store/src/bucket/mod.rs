@@ -190,9 +190,9 @@ impl Bucket {
             StoreRequest::Get(ObjectName::Slot(slot_number)) => {
                 Ok(self.get_slot(slot_number).await?.map_or(StoreResponse::NotFound, StoreResponse::Found))
             }
-            // A node judges its access to checkpoints by these. So
+            // A node judges its access to checkpoints by the first two, and reads of the past wait for the third. So
             // they have only the transport's longer timeout, like the reads of checkpoints.
-            StoreRequest::Get(name @ (ObjectName::TableProbe | ObjectName::Floor)) => {
+            StoreRequest::Get(name @ (ObjectName::TableProbe | ObjectName::Floor | ObjectName::TimeLags)) => {
                 match self.log_store.get(&to_path(name)).await {
                     Ok(response) => {
                         Ok(StoreResponse::Found(to_stored_object(response.meta.clone(), response.bytes().await?)))
