@@ -9,7 +9,7 @@ mod checker;
 mod driver;
 mod engine;
 // Included by path, because a dependency on slotdb-bench would compile all of slotdb.
-#[allow(dead_code)]
+#[allow(dead_code, unused_imports)]
 #[path = "../../../dev/slotdb-bench/src/workload/mod.rs"]
 mod generator;
 mod report;
