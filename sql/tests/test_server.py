@@ -113,20 +113,6 @@ def test_a_subquery_in_the_select_list_is_evaluated(fetch_rows, create_table):
         fetch_rows(f"SELECT n FROM {table}, pg_catalog.pg_class")
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "VALUES (1), (1) EXCEPT ALL VALUES (1)",
-        "SELECT 1 UNION (VALUES (1), (1) INTERSECT ALL VALUES (1))",
-        "SELECT true IS DISTINCT FROM false AND false",
-        "WITH one AS (SELECT 1) SELECT * FROM one TABLESAMPLE BERNOULLI (0)",
-    ],
-)
-def test_a_form_that_would_be_evaluated_wrongly_is_refused(fetch_rows, query):
-    with pytest.raises(errors.FeatureNotSupported):
-        fetch_rows(query)
-
-
 def test_now_is_the_start_of_the_statement(fetch_rows):
     start = datetime.now(UTC)
     assert start <= fetch_rows("SELECT now()")[0][0] <= datetime.now(UTC)
@@ -178,13 +164,21 @@ def test_a_query_stops_when_its_client_leaves(cluster):
         psycopg.connect(url).close()
 
 
-def test_the_memory_limit_fails_only_the_query(cluster):
+def test_the_memory_limit_fails_only_the_query(cluster, create_table):
+    table = create_table({key: {"text": "x" * 1000} for key in range(3000)})
     with (
         run_sql_server(*cluster.flags, "--memory-limit-mib=4") as connection_string,
         psycopg.connect(connection_string, autocommit=True) as connection,
     ):
-        with pytest.raises(errors.OutOfMemory, match="--memory-limit-mib"):
-            connection.execute("SELECT value FROM generate_series(1, 100000000) ORDER BY value % 1000")
+        for query in (
+            "SELECT value FROM generate_series(1, 100000000) ORDER BY value % 1000",
+            f"SELECT text FROM {table} LIMIT 3000",
+            "SELECT length(repeat('x', 5000000))",
+            "SELECT max(length(lpad(value::text, 1000))) FROM generate_series(1, 8000)",
+        ):
+            with pytest.raises(errors.OutOfMemory, match="--memory-limit-mib"):
+                connection.execute(query)
+        assert connection.execute("SELECT repeat('ab', 2), lpad('1', 3, '0')").fetchall() == [("abab", "001")]
         assert connection.execute("SELECT 2 UNION SELECT 1 ORDER BY 1").fetchall() == [(1,), (2,)]
 
 

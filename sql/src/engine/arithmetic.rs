@@ -1,11 +1,12 @@
 //! Keeps numbers exact where DataFusion would wrap or round them without an error.
 
-use datafusion::arrow::compute::kernels::numeric;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
-use datafusion::common::{DFSchema, ScalarValue, internal_err, plan_err};
+use datafusion::common::{DFSchema, ScalarValue, internal_err, not_impl_err, plan_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
+use datafusion::functions::string::expr_fn::octet_length;
+use datafusion::logical_expr::Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr, RawWindowExpr};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
@@ -13,15 +14,16 @@ use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ScalarFunctionArgs, ScalarUDF,
     ScalarUDFImpl, Signature, Volatility, cast, lit,
 };
-use datafusion::physical_expr_common::datum;
 
+use super::kernels::{Kernel, create_wide_decimal, get_scale};
+use super::macros::{INTEGER_TYPE, Macro, QUOTIENT_SCALE, count_seconds, is_interval};
 use crate::json::ScaledNumber;
 use crate::table::SUMMABLE_PRECISION;
 
-/// The digits of the greatest 64-bit integer.
-const INTEGER_PRECISION: u8 = 20;
+/// The digits that DataFusion adds to the scale of an average.
+const AVERAGE_EXTRA_SCALE: i8 = 4;
 
-/// Gives `sum` and `avg` an argument type in which the total cannot overflow.
+/// Gives `sum` and `avg` an argument type in which the total cannot overflow, and `avg` the scale of a quotient.
 #[derive(Debug)]
 pub struct WideSums;
 
@@ -39,9 +41,8 @@ impl ExprPlanner for WideSums {
 
 fn widen_arguments(function_name: &str, arguments: &mut [Expr]) {
     if let ("sum" | "avg", [argument]) = (function_name, arguments) {
-        // The average of integers is computed in floating point, which does not wrap.
-        let widens_integers = function_name == "sum";
-        let function = Widen { signature: Signature::any(1, Volatility::Immutable), widens_integers };
+        let function =
+            Widen { signature: Signature::any(1, Volatility::Immutable), is_average: function_name == "avg" };
         *argument = ScalarUDF::from(function).call(vec![argument.clone()]);
     }
 }
@@ -50,7 +51,7 @@ fn widen_arguments(function_name: &str, arguments: &mut [Expr]) {
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Widen {
     signature: Signature,
-    widens_integers: bool,
+    is_average: bool,
 }
 
 impl ScalarUDFImpl for Widen {
@@ -68,7 +69,10 @@ impl ScalarUDFImpl for Widen {
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         Ok(match &types[0] {
-            integer if integer.is_integer() && self.widens_integers => DataType::Decimal128(INTEGER_PRECISION, 0),
+            exact if self.is_average && (exact.is_integer() || exact.is_decimal()) => {
+                create_wide_decimal(get_scale(exact).max(QUOTIENT_SCALE - AVERAGE_EXTRA_SCALE))
+            }
+            integer if integer.is_integer() => INTEGER_TYPE,
             DataType::Decimal128(precision, scale) if *precision > SUMMABLE_PRECISION => {
                 DataType::Decimal256(*precision, *scale)
             }
@@ -87,9 +91,12 @@ impl ScalarUDFImpl for Widen {
     }
 }
 
-/// Makes an integer overflow an error, and keeps text from being rounded to the scale of a decimal beside it.
+/// Expands macros, and makes an integer overflow or an implicit rounding an error.
 #[derive(Debug)]
-pub struct ExactOperators;
+pub struct ExactOperators {
+    /// The most that one call of `repeat`, `lpad` or `rpad` may build.
+    pub max_value_bytes: usize,
+}
 
 impl FunctionRewrite for ExactOperators {
     fn name(&self) -> &str {
@@ -101,14 +108,36 @@ impl FunctionRewrite for ExactOperators {
             Expr::BinaryExpr(BinaryExpr { op: Operator::Plus | Operator::Minus | Operator::Multiply, .. }) => {
                 return Ok(check_overflow(expression, schema));
             }
+            Expr::ScalarFunction(call) if let Some(kind) = Macro::find_in(&call.func) => {
+                expression = kind.expand(&call.args, schema)?;
+            }
+            // The casts that a statement spells out are macros, so this one is the planner's, as in VALUES.
+            Expr::Cast(call) if can_round(&call.expr.get_type(schema)?, call.field.data_type()) => {
+                expression = Kernel::ExactCast.call(vec![(*call.expr).clone()], call.field.data_type().clone());
+            }
+            // The optimizer would merge two lists into a constant, although the result is NULL for NULL.
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::And | Operator::Or, right })
+                if let (Expr::InList(first), Expr::InList(second)) = (&**left, &**right)
+                    && first.expr == second.expr =>
+            {
+                **right = Kernel::RoundingCast.call(vec![(**right).clone()], DataType::Boolean);
+            }
+            // The optimizer would make the match false for NULL. The empty pattern also matches any text.
+            Expr::BinaryExpr(BinaryExpr {
+                op: RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch,
+                right,
+                ..
+            }) if right.as_literal().and_then(ScalarValue::try_as_str) == Some(Some(".*")) => {
+                **right = lit("(?:)");
+            }
             Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => {
-                convert_text_operands([&mut **left, right], schema)?;
+                convert_compared_operands([&mut **left, right], schema)?;
             }
             Expr::Between(between) => {
-                convert_text_operands([&mut *between.expr, &mut between.low, &mut between.high], schema)?;
+                convert_compared_operands([&mut *between.expr, &mut between.low, &mut between.high], schema)?;
             }
             Expr::InList(in_list) => {
-                convert_text_operands([&mut *in_list.expr].into_iter().chain(&mut in_list.list), schema)?;
+                convert_compared_operands([&mut *in_list.expr].into_iter().chain(&mut in_list.list), schema)?;
             }
             Expr::InSubquery(in_subquery) => {
                 let column_type = in_subquery.subquery.subquery.schema().field(0).data_type();
@@ -124,7 +153,48 @@ impl FunctionRewrite for ExactOperators {
             Expr::ScalarFunction(call)
                 if matches!(call.name(), "coalesce" | "nvl" | "nullif" | "greatest" | "least") =>
             {
+                let is_interval = |argument: &Expr| matches!(argument.get_type(schema), Ok(DataType::Interval(_)));
+                if matches!(call.name(), "greatest" | "least") && call.args.iter().any(is_interval) {
+                    return not_impl_err!("{} of intervals is not supported; use CASE", call.name());
+                }
                 convert_text_operands(&mut call.args, schema)?;
+            }
+            Expr::ScalarFunction(call)
+                if let name @ ("repeat" | "lpad" | "rpad") = call.func.name()
+                    && let [text, count, ..] = &call.args[..] =>
+            {
+                let unit_size =
+                    if name == "repeat" { octet_length(text.clone()) } else { lit(char::MAX.len_utf8() as i64) };
+                let arguments = vec![cast(count.clone(), DataType::Int64), cast(unit_size, DataType::Int64)];
+                call.args[1] = Kernel::LimitSize { max_bytes: self.max_value_bytes }.call(arguments, DataType::Int64);
+            }
+            // The scale of the result changes when the optimizer folds the second argument, but CASE keeps the old one.
+            Expr::ScalarFunction(call) if matches!(call.name(), "round" | "trunc") => {
+                let data_type = expression.get_type(schema)?;
+                if data_type.is_decimal() {
+                    expression = Kernel::RoundingCast.call(vec![expression], data_type);
+                }
+            }
+            // DataFusion would return a pattern of PostgreSQL unchanged.
+            Expr::ScalarFunction(call)
+                if call.name() == "to_char"
+                    && let Some(Some(pattern)) =
+                        call.args.get(1).and_then(|pattern| pattern.as_literal()?.try_as_str())
+                    && !pattern.contains('%') =>
+            {
+                return not_impl_err!("to_char takes a strftime pattern, such as '%Y-%m-%d'");
+            }
+            // DataFusion casts the default to the type of the value.
+            Expr::WindowFunction(call)
+                if matches!(call.fun.name(), "lag" | "lead")
+                    && let [value, _, default] = &call.params.args[..]
+                    && let value_type = value.get_type(schema)?
+                    && can_round(&default.get_type(schema)?, &value_type) =>
+            {
+                return plan_err!(
+                    "the default of {} has more decimal places than its value; cast the value",
+                    call.fun.name()
+                );
             }
             _ => return Ok(Transformed::no(expression)),
         }
@@ -132,17 +202,41 @@ impl FunctionRewrite for ExactOperators {
     }
 }
 
-/// The columns of `USING` are compared outside any expression, so [`ExactOperators`] does not see them together.
-pub fn check_join_keys(plan: &LogicalPlan) -> Result<()> {
+/// The columns of `USING` and of `UNION` meet outside any expression, so [`ExactOperators`] does not see them together.
+pub fn check_column_pairs(plan: &LogicalPlan) -> Result<()> {
     let result = plan.apply_with_subqueries(|plan| {
         if let LogicalPlan::Join(join) = plan {
             for (mut left, mut right) in join.on.iter().cloned() {
                 convert_text_operands([&mut left, &mut right], &join.schema)?;
             }
         }
+        if let LogicalPlan::Union(union) = plan {
+            for index in 0..union.schema.fields().len() {
+                let types =
+                    union.inputs.iter().filter_map(|input| Some(input.schema().fields().get(index)?.data_type()));
+                if types.clone().any(DataType::is_string) && types.clone().any(DataType::is_numeric) {
+                    return plan_err!("column {} of a UNION has both text and numbers; cast it", index + 1);
+                }
+            }
+        }
         Ok(TreeNodeRecursion::Continue)
     });
     result.map(drop)
+}
+
+fn can_round(source: &DataType, target: &DataType) -> bool {
+    let has_more_digits = get_scale(source) > get_scale(target) || source.is_floating();
+    target.is_decimal() && source.is_string() || (target.is_decimal() || target.is_integer()) && has_more_digits
+}
+
+/// Arrow compares the months of intervals first, then the days, so 1 day would exceed 1,000 hours.
+fn convert_compared_operands<'a>(operands: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
+    let operands = Vec::from_iter(operands);
+    if !operands.iter().any(|operand| operand.get_type(schema).is_ok_and(|data_type| is_interval(&data_type))) {
+        return convert_text_operands(operands, schema);
+    }
+    operands.into_iter().for_each(|operand| *operand = count_seconds(std::mem::take(operand)));
+    Ok(())
 }
 
 /// `operands` will get one type. If one is a decimal, a text literal becomes its exact number, and other text is an error.
@@ -177,43 +271,14 @@ pub fn parse_decimal(text: &str) -> Result<ScalarValue> {
 fn check_overflow(expression: Expr, schema: &DFSchema) -> Transformed<Expr> {
     match (expression.get_type(schema), expression) {
         (Ok(data_type), Expr::BinaryExpr(BinaryExpr { left, op, right })) if data_type.is_integer() => {
-            let signature = Signature::exact(vec![data_type.clone(); 2], Volatility::Immutable);
-            let function = ScalarUDF::from(CheckedOperator { signature, operator: op });
-            Transformed::yes(function.call(vec![cast(*left, data_type.clone()), cast(*right, data_type)]))
+            let kernel = match op {
+                Operator::Plus => Kernel::Add,
+                Operator::Minus => Kernel::Subtract,
+                _ => Kernel::Multiply,
+            };
+            let operands = vec![cast(*left, data_type.clone()), cast(*right, data_type.clone())];
+            Transformed::yes(kernel.call(operands, data_type))
         }
         (_, expression) => Transformed::no(expression),
-    }
-}
-
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct CheckedOperator {
-    signature: Signature,
-    operator: Operator,
-}
-
-impl ScalarUDFImpl for CheckedOperator {
-    fn name(&self) -> &str {
-        match self.operator {
-            Operator::Plus => "checked_add",
-            Operator::Minus => "checked_subtract",
-            _ => "checked_multiply",
-        }
-    }
-
-    fn signature(&self) -> &Signature {
-        &self.signature
-    }
-
-    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
-        Ok(types[0].clone())
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let kernel = match self.operator {
-            Operator::Plus => numeric::add,
-            Operator::Minus => numeric::sub,
-            _ => numeric::mul,
-        };
-        datum::apply(&call.args[0], &call.args[1], kernel)
     }
 }

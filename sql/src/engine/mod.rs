@@ -4,16 +4,19 @@
 //! [`ParsedStatement`] admits, DataFusion's check of the plan, and a runtime without object stores or temporary files.
 
 mod arithmetic;
+mod dialect;
 mod json_operators;
+mod kernels;
+mod macros;
 mod statement;
+mod subqueries;
 
 use std::num::NonZeroU32;
 use std::sync::{Arc, OnceLock};
 
 pub use arithmetic::parse_decimal;
-use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
-use datafusion::arrow::compute::{CastOptions, cast_with_options};
-use datafusion::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, Schema, SchemaRef};
+use datafusion::arrow::array::{AsArray, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Field, Schema, SchemaRef};
 use datafusion::catalog::{CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList};
 use datafusion::common::ParamValues;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
@@ -35,11 +38,13 @@ use crate::table::{Snapshot, SnapshotSchema, TableOptions};
 
 const CATALOG_NAME: &str = "slotdb";
 const SCHEMA_NAME: &str = "public";
+/// They build an array of any size. PostgreSQL's `generate_series` would return rows instead.
+const REMOVED_FUNCTIONS: [&str; 4] = ["array_repeat", "array_resize", "generate_series", "range"];
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Queries")]
 pub struct EngineArgs {
-    /// Memory for the sorts, joins and aggregations of all running queries. A query that needs more fails.
+    /// Memory for the scans, sorts, joins and aggregations of all running queries. A query that needs more fails.
     #[arg(long, default_value = "2048", value_name = "MIB")]
     memory_limit_mib: NonZeroU32,
     #[command(flatten)]
@@ -55,8 +60,9 @@ pub struct Engine {
 
 impl Engine {
     pub fn new(args: &EngineArgs) -> Result<Self> {
+        let memory_bytes = (args.memory_limit_mib.get() as usize) << 20;
         let runtime = RuntimeEnvBuilder::new()
-            .with_memory_limit((args.memory_limit_mib.get() as usize) << 20, 1.0)
+            .with_memory_limit(memory_bytes, 1.0)
             .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled))
             .build_arc()?;
         runtime.deregister_object_store(ObjectStoreUrl::local_filesystem().as_ref())?;
@@ -71,10 +77,18 @@ impl Engine {
         options.sql_parser.parse_float_as_decimal = true;
         options.sql_parser.map_string_types_to_utf8view = false;
         let mut planners = vec![Arc::new(arithmetic::WideSums) as _, Arc::new(json_operators::JsonOperators) as _];
+        planners.push(Arc::new(macros::MacroOperators) as _);
         planners.extend(SessionStateDefaults::default_expr_planners());
         let builder = SessionStateBuilder::new().with_config(config).with_runtime_env(runtime).with_default_features();
         let mut base_state = builder.with_expr_planners(planners).build();
-        base_state.register_function_rewrite(Arc::new(arithmetic::ExactOperators))?;
+        let max_value_bytes = memory_bytes / base_state.config().target_partitions();
+        base_state.register_function_rewrite(Arc::new(arithmetic::ExactOperators { max_value_bytes }))?;
+        for name in REMOVED_FUNCTIONS.into_iter().chain(["date_part"]) {
+            base_state.deregister_udf(name)?;
+        }
+        for kind in macros::Macro::NAMED {
+            base_state.register_udf(Arc::new(kind.create_function()))?;
+        }
         base_state.register_udf(Arc::new(create_current_database_udf(CATALOG_NAME)))?;
         base_state.register_udf(Arc::new(create_current_schema_udf()))?;
         Ok(Self { base_state, table_options: args.tables, catalog_state: OnceLock::new() })
@@ -101,7 +115,10 @@ impl Engine {
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
-        arithmetic::check_join_keys(&plan)?;
+        arithmetic::check_column_pairs(&plan)?;
+        if !statement.uses_catalog {
+            subqueries::check_subqueries(&plan)?;
+        }
         Ok(QueryPlan { state, plan })
     }
 
@@ -165,6 +182,8 @@ fn create_output_schema(schema: &Schema) -> SchemaRef {
     let fields = schema.fields().iter().map(|field| {
         let data_type = match field.data_type() {
             DataType::Null => DataType::Utf8,
+            // A product of quotients.
+            DataType::Decimal256(_, 38..) => DataType::Decimal128(DECIMAL128_MAX_PRECISION, macros::QUOTIENT_SCALE),
             DataType::Decimal256(_, scale) => DataType::Decimal128(DECIMAL128_MAX_PRECISION, *scale),
             // A literal such as `1e3` has a negative scale.
             DataType::Decimal128(_, ..0) => DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0),
@@ -177,9 +196,14 @@ fn create_output_schema(schema: &Schema) -> SchemaRef {
 
 /// A value that does not fit its type in `schema` is an error.
 pub fn cast_batch(batch: &RecordBatch, schema: &SchemaRef) -> datafusion::error::Result<RecordBatch> {
-    let options = CastOptions { safe: false, ..CastOptions::default() };
     let arrays = batch.columns().iter().zip(schema.fields());
-    let arrays = arrays.map(|(array, field)| cast_with_options(array, field.data_type(), &options));
+    let arrays = arrays.map(|(array, field)| {
+        // Arithmetic checks only for 128 bits, and the text of a number with 39 digits would lack the last.
+        if let Some(decimals) = array.as_primitive_opt::<Decimal128Type>() {
+            decimals.validate_decimal_precision(DECIMAL128_MAX_PRECISION)?;
+        }
+        kernels::cast_array(array, field.data_type())
+    });
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     Ok(RecordBatch::try_new_with_options(schema.clone(), arrays.collect::<Result<_, _>>()?, &options)?)
 }

@@ -1,18 +1,17 @@
-//! Parses statements, bounds their size, and refuses the forms that the libraries would evaluate wrongly.
+//! Parses statements, and bounds their size.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
-use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Query, Select, SetExpr, SetOperator, SetQuantifier, Statement, TableFactor, Visit, Visitor,
-};
+use datafusion::sql::sqlparser::ast::{self, Expr, Select, Statement, Visit, Visitor};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 
+use super::dialect::DialectRewriter;
 use crate::error::{ErrorKind, Result, SqlError};
 
 pub const MAX_STATEMENT_BYTES: usize = 256 << 10;
@@ -39,10 +38,13 @@ pub fn parse_statements(text: &str) -> Result<Vec<ParsedStatement>> {
     let uses_catalog = has_catalog_name(create_parser()?.into_tokens().into_iter().map(|token| token.token));
     // That parser makes the catalog queries of tools run by replacing parts of them, such as a subquery with NULL.
     let statements = if uses_catalog { CATALOG_PARSER.parse(text)? } else { create_parser()?.parse_statements()? };
-    let inspect_statement = |syntax: Statement| {
+    let inspect_statement = |mut syntax: Statement| {
         let mut inspector = Inspector::default();
         if let ControlFlow::Break(error) = syntax.visit(&mut inspector) {
             return Err(error);
+        }
+        if !uses_catalog && let ControlFlow::Break(reason) = ast::VisitMut::visit(&mut syntax, &mut DialectRewriter) {
+            return Err(ErrorKind::Unsupported.with_message(reason));
         }
         Ok(ParsedStatement { syntax, uses_catalog, unqualified_names: inspector.unqualified_names })
     };
@@ -83,33 +85,6 @@ struct Inspector {
 impl Visitor for Inspector {
     type Break = SqlError;
 
-    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<SqlError> {
-        let mut operands = vec![&*query.body];
-        while let Some(operand) = operands.pop() {
-            match operand {
-                // DataFusion plans them as semi-joins, which do not count duplicates.
-                SetExpr::SetOperation {
-                    op: SetOperator::Except | SetOperator::Intersect,
-                    set_quantifier: SetQuantifier::All,
-                    ..
-                } => {
-                    return refuse_syntax("EXCEPT ALL and INTERSECT ALL are not supported");
-                }
-                SetExpr::SetOperation { left, right, .. } => operands.extend([&**left, &**right]),
-                _ => {}
-            }
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<SqlError> {
-        match table {
-            // DataFusion ignores it.
-            TableFactor::Table { sample: Some(_), .. } => refuse_syntax("TABLESAMPLE is not supported"),
-            _ => ControlFlow::Continue(()),
-        }
-    }
-
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<SqlError> {
         self.table_count += select.from.iter().map(|table| 1 + table.joins.len()).sum::<usize>().max(1);
         if self.table_count > MAX_TABLE_COUNT {
@@ -122,15 +97,8 @@ impl Visitor for Inspector {
     }
 
     fn pre_visit_expr(&mut self, expression: &Expr) -> ControlFlow<SqlError> {
-        match expression {
-            Expr::Identifier(identifier) => _ = self.unqualified_names.insert(identifier.value.clone()),
-            // The parser reads `a IS DISTINCT FROM b AND c` as `a IS DISTINCT FROM (b AND c)`.
-            Expr::IsDistinctFrom(_, right) | Expr::IsNotDistinctFrom(_, right)
-                if matches!(**right, Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. }) =>
-            {
-                return refuse_syntax("put parentheses around an IS DISTINCT FROM comparison that AND or OR follows");
-            }
-            _ => {}
+        if let Expr::Identifier(identifier) = expression {
+            self.unqualified_names.insert(identifier.value.clone());
         }
         self.depth += 1;
         if self.depth > MAX_EXPRESSION_DEPTH {
@@ -146,8 +114,4 @@ impl Visitor for Inspector {
         self.depth -= 1;
         ControlFlow::Continue(())
     }
-}
-
-fn refuse_syntax(message: &str) -> ControlFlow<SqlError> {
-    ControlFlow::Break(ErrorKind::Unsupported.with_message(message))
 }

@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use arrow_pg::datatypes::df::deserialize_parameters_with_server_types;
 use arrow_pg::datatypes::{arrow_schema_to_pg_fields, encode_recordbatch, into_pg_type};
+use datafusion::arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch};
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{ParamValues, ScalarValue};
+use datafusion::error::DataFusionError;
 use futures::{StreamExt, TryStreamExt, stream};
 use pgwire::api::Type;
 use pgwire::api::portal::{Format, Portal};
-use pgwire::api::results::{FieldInfo, QueryResponse};
+use pgwire::api::results::{FieldFormat, FieldInfo, QueryResponse};
 use pgwire::error::{PgWireError, PgWireResult};
 
 use crate::engine::{QueryOutput, QueryPlan, cast_batch, parse_decimal};
@@ -65,16 +67,48 @@ pub fn describe_columns(schema: &Schema, format: &Format) -> PgWireResult<Vec<Fi
 pub fn encode_output(QueryOutput { schema, batches }: QueryOutput, format: &Format) -> PgWireResult<QueryResponse> {
     let columns = Arc::new(describe_columns(&schema, format)?);
     // The library encodes decimals of only 28 digits, whereas their text has all 38.
-    let fields = schema.fields().iter().enumerate().map(|(index, field)| match field.data_type() {
-        DataType::Decimal128(..) if format.is_text(index) => Field::clone(field).with_data_type(DataType::Utf8),
+    let fields = schema.fields().iter().map(|field| match field.data_type() {
+        DataType::Decimal128(..) => Field::clone(field).with_data_type(DataType::Utf8),
         _ => Field::clone(field),
     });
-    let (wire_schema, row_columns) = (Arc::new(Schema::new(Vec::from_iter(fields))), columns.clone());
+    let (text_schema, row_columns) = (Arc::new(Schema::new(Vec::from_iter(fields))), columns.clone());
     let rows = batches.map(move |batch| {
-        let batch = cast_batch(&batch?, &wire_schema).map_err(SqlError::from)?;
+        let batch = cast_batch(&batch?, &text_schema).map_err(SqlError::from)?;
+        let batch = encode_binary_decimals(batch, &row_columns).map_err(SqlError::from)?;
         Ok::<_, PgWireError>(stream::iter(encode_recordbatch(row_columns.clone(), batch)))
     });
     Ok(QueryResponse::new(columns, rows.try_flatten()))
+}
+
+fn encode_binary_decimals(batch: RecordBatch, columns: &[FieldInfo]) -> Result<RecordBatch, DataFusionError> {
+    let is_binary_decimal =
+        |column: &FieldInfo| *column.datatype() == Type::NUMERIC && column.format() == FieldFormat::Binary;
+    if !columns.iter().any(is_binary_decimal) {
+        return Ok(batch);
+    }
+    let arrays = batch.columns().iter().zip(columns).map(|(array, column)| match array.as_string_opt::<i32>() {
+        Some(texts) if is_binary_decimal(column) => (
+            column.name(),
+            Arc::new(BinaryArray::from_iter(texts.iter().map(|text| text.map(encode_decimal)))) as ArrayRef,
+        ),
+        _ => (column.name(), array.clone()),
+    });
+    Ok(RecordBatch::try_from_iter(arrays)?)
+}
+
+/// The 16-bit words of a `numeric`: the count of its digits in base 10,000, the exponent of the first, the sign, the
+/// scale and the digits.
+fn encode_decimal(text: &str) -> Vec<u8> {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let (sign, whole) = whole.strip_prefix('-').map_or((0, whole), |whole| (0x4000, whole));
+    let (whole_width, fraction_width) = (whole.len().next_multiple_of(4), fraction.len().next_multiple_of(4));
+    let digits = format!("{whole:0>whole_width$}{fraction:0<fraction_width$}");
+    let header = [digits.len() / 4, whole_width / 4 - 1, sign, fraction.len()].map(|word| word as u16);
+    let words = digits
+        .as_bytes()
+        .chunks(4)
+        .map(|chunk| chunk.iter().fold(0, |word, digit| word * 10 + u16::from(digit - b'0')));
+    header.into_iter().chain(words).flat_map(u16::to_be_bytes).collect()
 }
 
 fn check_format_count(format: &Format, value_count: usize) -> Result<(), SqlError> {

@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::error::DataFusionError;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
@@ -76,16 +78,19 @@ impl PartitionStream for ScanPartition {
         &self.scan.encoder.schema
     }
 
-    fn execute(&self, _context: Arc<TaskContext>) -> SendableRecordBatchStream {
-        let batches = stream::try_unfold(self.clone(), |mut partition| async {
-            Ok(partition.read_batch().await?.map(|batch| (batch, partition)))
+    fn execute(&self, context: Arc<TaskContext>) -> SendableRecordBatchStream {
+        let reservation = MemoryConsumer::new(format!("scan of {}", self.scan.table)).register(context.memory_pool());
+        let batches = stream::try_unfold((self.clone(), reservation), |(mut partition, reservation)| async {
+            let batch = partition.read_batch(&reservation).await?;
+            Ok::<_, DataFusionError>(batch.map(|batch| (batch, (partition, reservation))))
         });
         Box::pin(RecordBatchStreamAdapter::new(self.schema().clone(), batches))
     }
 }
 
 impl ScanPartition {
-    async fn read_batch(&mut self) -> Result<Option<RecordBatch>> {
+    /// `reservation` counts the page and its batch, until the next page replaces them.
+    async fn read_batch(&mut self, reservation: &MemoryReservation) -> Result<Option<RecordBatch>> {
         let Some(range) = self.ranges.pop() else { return Ok(None) };
         let TableScan { table, index, selection, limit, encoder, fallback_client } = &*self.scan;
         let limit = limit.unwrap_or(usize::MAX).clamp(1, MAX_PAGE_ROWS) as u32;
@@ -97,7 +102,13 @@ impl ScanPartition {
             result = self.client.query(query).await;
         }
         let (batch, remaining) = match result?.result {
-            QueryResult::Page { rows, remaining } => (encoder.encode_rows(&rows)?, remaining),
+            QueryResult::Page { rows, remaining } => {
+                let page_bytes =
+                    rows.iter().map(|row| size_of_val(row) + row.key.as_bytes().len() + row.value.as_bytes().len());
+                let batch = encoder.encode_rows(&rows)?;
+                reservation.try_resize(page_bytes.sum::<usize>() + batch.get_array_memory_size())?;
+                (batch, remaining)
+            }
             QueryResult::Count { row_count, remaining } => {
                 (encoder.create_batch(Vec::new(), row_count as usize)?, remaining)
             }

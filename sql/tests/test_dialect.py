@@ -1,0 +1,141 @@
+"""A statement gives PostgreSQL's result on the same rows, or an error."""
+
+import itertools
+import json
+from decimal import Decimal
+
+import psycopg
+import pytest
+from psycopg import errors
+
+TIMES = ["2027-01-31T23:30:00Z", "2026-12-31T00:00:00Z", "2024-02-29T12:00:00.5Z", None]
+ROWS = [
+    {"id": index, "n": n, "price": price, "day": TIMES[index % 4], "name": ["a", "", None][index % 3]}
+    for index, (n, price) in enumerate(itertools.product([-7, 1, 2, 1999, None], [0.01, 19.99, 2.5, -2.5, -0.35, None]))
+]
+
+
+@pytest.fixture(scope="module", autouse=True)
+def load_sales(cluster, postgres):
+    cluster.run_command("create-table", "sales")
+    lines = "".join(json.dumps(row) + "\n" for row in ROWS)
+    cluster.run_command("import", "sales", "-", "--format=jsonl", "--key=id", input_text=lines)
+    postgres.execute("CREATE TABLE sales (id bigint, n bigint, price numeric, day text, name text)")
+    postgres.execute("INSERT INTO sales SELECT * FROM jsonb_populate_recordset(NULL::sales, %s)", [json.dumps(ROWS)])
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "round(price / 7, 12)",
+        "round(price / 3 * 3, 8)",
+"CASE WHEN n > 1 THEN n ELSE round(price, 1) END",
+"CASE WHEN n > 1 THEN n ELSE round(price / 7, 1 + 2) END",
+"round(price, 1) < n",
+        "round(n / 3.0 * (price / 7), 10)",
+        "round(avg(price) OVER (ORDER BY id), 12)",
+        "round(avg(n + 9007199254740993) OVER (), 2)",
+        "(row_number() OVER (ORDER BY id) - 1) / 10",
+        "price::int",
+        "price::int = 3",
+        "price::float8::bigint",
+        "price::numeric(10, 1) = 20.0",
+        "(price * 0.000000000001)::numeric",
+        "1.005::float8::numeric(10, 2)",
+        "n IN (1, 2) AND n IN (5, 10)",
+        "name ~ '.*'",
+        "name !~ '.*'",
+        "day::date + interval '36 hours'",
+        "day::timestamp - '2026-01-01'::timestamp > interval '30 days'",
+        "day::timestamp - '2026-12-01'::timestamp BETWEEN interval '1 month' AND '100 days'",
+        "day::timestamptz AT TIME ZONE 'America/New_York'",
+        "extract(second FROM day::timestamp)",
+        "extract(epoch FROM day::timestamp - '2026-01-01'::timestamp)",
+        "extract(year FROM day::date) / 10",
+        "date_part('year', day::date) / 10",
+    ],
+)
+def test_an_expression_has_the_same_value(fetch_rows, postgres, expression):
+    query = f"SELECT {expression} AS result FROM sales ORDER BY id"
+    expected = postgres.execute(query).fetchall()
+    assert fetch_rows(query) == expected
+    assert fetch_rows(query, binary=True) == expected
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "n NOT IN (SELECT n FROM sales WHERE id < 12)",
+        "n NOT IN (SELECT n FROM sales WHERE id > 12)",
+        "n IN (SELECT n FROM sales WHERE id > 12) OR id = 1",
+        "NOT EXISTS (SELECT 1 FROM sales b WHERE b.n = a.id)",
+        "(SELECT count(*) FROM sales b WHERE b.n = a.id) = 0",
+        "id IN (SELECT id FROM sales ORDER BY id DESC LIMIT 2)",
+    ],
+)
+def test_a_subquery_selects_the_same_rows(fetch_rows, postgres, condition):
+    query = f"SELECT id FROM sales a WHERE {condition} ORDER BY id"
+    assert fetch_rows(query) == postgres.execute(query).fetchall()
+
+
+def test_a_quotient_is_rounded_at_20_places(fetch_rows, connection):
+    query = "SELECT -2 / 3.0, 123456789012345678 / %s, 0.0 / 7"
+    expected = [(Decimal("-0.66666666666666666667"), Decimal("17636684144620811.14285714285714285714"), 0)]
+    assert fetch_rows(query, [Decimal(7)]) == fetch_rows(query, [Decimal(7)], binary=True) == expected
+    result = connection.pgconn.exec_params(b"SELECT n / $1 FROM sales WHERE id = $2::int", [b"2", b"0"])
+    assert result.get_value(0, 0) == b"-3"
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT 1::float8 / 0",
+        "SELECT 99999999999999999999999999999999999999 + 1",
+        "SELECT '0.12345678901234'::numeric",
+        "VALUES (1.5), ('2.55')",
+        "WITH RECURSIVE r(i, x) AS (SELECT 1, 1.0 UNION ALL SELECT i + 1, x * 1.05 FROM r WHERE i < 3) SELECT x FROM r",
+        "SELECT lag(n, 1, 0.5) OVER (ORDER BY id) FROM sales",
+        "SELECT 10 UNION SELECT '9'",
+        "SELECT generate_series(1, 2)",
+    ],
+)
+def test_a_value_that_would_differ_is_an_error(fetch_rows, query):
+    with pytest.raises((psycopg.DataError, psycopg.ProgrammingError), match=r"zero|too large|cast|Invalid function"):
+        fetch_rows(query)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "VALUES (1), (1) EXCEPT ALL VALUES (1)",
+        "SELECT 1 UNION (VALUES (1), (1) INTERSECT ALL VALUES (1))",
+        "SELECT true IS DISTINCT FROM false AND false",
+        "WITH one AS (SELECT 1) SELECT * FROM one TABLESAMPLE BERNOULLI (0)",
+        "SELECT id FROM sales WHERE n NOT IN (SELECT n FROM sales) OR id = 1",
+        "SELECT id FROM sales WHERE 3 NOT IN (SELECT n FROM sales)",
+        "SELECT id FROM sales WHERE (n IN (SELECT n FROM sales)) IS NULL",
+        "SELECT id FROM sales a WHERE n NOT IN (SELECT n FROM sales b WHERE b.id > a.id)",
+        "SELECT id FROM sales a WHERE EXISTS (SELECT count(*) FROM sales b WHERE b.n = a.id)",
+        "SELECT id FROM sales a WHERE 0 IN (SELECT count(*) FROM sales b WHERE b.n = a.id)",
+        "SELECT id FROM sales a WHERE EXISTS (SELECT 1 FROM sales b WHERE b.n = a.n OFFSET 6)",
+        "SELECT r FROM sales a, LATERAL (SELECT rank() OVER (ORDER BY id) AS r FROM sales b WHERE b.n = a.n) x",
+        "SELECT n FROM sales a FULL JOIN (SELECT 3 AS n) b USING (n)",
+        "SELECT n FROM sales a NATURAL RIGHT JOIN (SELECT 3 AS n) b",
+        "SELECT * FROM sales z LEFT JOIN (SELECT 3 AS n) b USING (n)",
+        "SELECT id FROM (SELECT id FROM sales ORDER BY id DESC) x LIMIT 3",
+        "WITH x AS (SELECT id FROM sales ORDER BY id DESC) SELECT array_agg(id) FROM x",
+        "SELECT -id AS id FROM sales ORDER BY id + 0",
+        "SELECT (n, id) > (2, 2) FROM sales",
+        "SELECT n ISNULL FROM sales",
+        "SELECT -n ^ 2 FROM sales",
+        "SELECT 'ab' SIMILAR TO 'a%'",
+        "SELECT 'ab'::varchar(1)",
+        "SELECT to_char(now(), 'YYYY-MM')",
+        "SELECT now() AT TIME ZONE '+05'",
+        "SELECT extract(hour FROM day::timestamp - '2020-01-01'::timestamp) FROM sales",
+        "SELECT greatest(interval '1 month', interval '40 days')",
+    ],
+)
+def test_a_form_that_would_be_evaluated_wrongly_is_refused(fetch_rows, query):
+    with pytest.raises(errors.FeatureNotSupported):
+        fetch_rows(query)
