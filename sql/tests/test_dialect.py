@@ -78,6 +78,14 @@ def test_a_subquery_selects_the_same_rows(fetch_rows, postgres, condition):
     assert fetch_rows(query) == postgres.execute(query).fetchall()
 
 
+def test_a_filter_on_a_join_tells_columns_with_one_name_apart(fetch_rows, postgres):
+    query = """SELECT b.id, c.id FROM sales a JOIN sales b ON a.n = b.n
+               RIGHT JOIN (SELECT * FROM sales ORDER BY id DESC LIMIT 15) c ON b.n = c.price
+               WHERE c.name = 'a' AND (b.id BETWEEN 1 AND c.id OR c.price < c.n) ORDER BY 1, 2"""
+    expected = postgres.execute(query).fetchall()
+    assert expected and fetch_rows(query) == expected
+
+
 def test_a_quotient_is_rounded_at_20_places(fetch_rows, connection):
     query = "SELECT -2 / 3.0, 123456789012345678 / %s, 0.0 / 7"
     expected = [(Decimal("-0.66666666666666666667"), Decimal("17636684144620811.14285714285714285714"), 0)]

@@ -24,6 +24,7 @@ use datafusion::execution::object_store::ObjectStoreUrl;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder, SessionStateDefaults};
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
 use datafusion::sql::parser::Statement;
@@ -80,7 +81,10 @@ impl Engine {
         planners.push(Arc::new(macros::MacroOperators) as _);
         planners.extend(SessionStateDefaults::default_expr_planners());
         let builder = SessionStateBuilder::new().with_config(config).with_runtime_env(runtime).with_default_features();
-        let mut base_state = builder.with_expr_planners(planners).build();
+        // It matches a join's columns by name, and so can filter `a.id` in place of `b.id`. No scan here uses its filters.
+        let mut rules = PhysicalOptimizer::new().rules;
+        rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
+        let mut base_state = builder.with_expr_planners(planners).with_physical_optimizer_rules(rules).build();
         let max_value_bytes = memory_bytes / base_state.config().target_partitions();
         base_state.register_function_rewrite(Arc::new(arithmetic::ExactOperators { max_value_bytes }))?;
         for name in REMOVED_FUNCTIONS.into_iter().chain(["date_part"]) {
