@@ -2,6 +2,7 @@
 
 import itertools
 import json
+from datetime import date, datetime, timedelta
 from decimal import Decimal
 
 import psycopg
@@ -36,6 +37,11 @@ def load_sales(cluster, postgres):
         "round(avg(price) OVER (ORDER BY id), 12)",
         "round(avg(n + 9007199254740993) OVER (), 2)",
         "(row_number() OVER (ORDER BY id) - 1) / 10",
+        "CASE WHEN n > 1 THEN 0 ELSE price END * 3",
+        "CASE WHEN n > 1 THEN 0 ELSE price END / 2",
+        "(SELECT sum(x * 3) FROM (SELECT n AS x FROM sales UNION ALL SELECT price FROM sales) u)",
+        "round(n / 3.0) > price",
+        "1e3",
         "price::int",
         "price::int = 3",
         "price::float8::bigint",
@@ -86,6 +92,17 @@ def test_a_filter_on_a_join_tells_columns_with_one_name_apart(fetch_rows, postgr
     assert expected and fetch_rows(query) == expected
 
 
+@pytest.mark.parametrize("text", ["0.12345678901234567890123456789012", "-12000000", "0", "-0.00005", "10001.5"])
+def test_a_binary_decimal_keeps_its_digits(fetch_rows, text):
+    assert fetch_rows("SELECT %b", [Decimal(text)], binary=True) == [(Decimal(text),)]
+
+
+def test_parameters_keep_the_hours_of_an_interval(fetch_rows):
+    assert fetch_rows("SELECT %s + %s", [date(2027, 1, 1), timedelta(hours=36)]) == [(datetime(2027, 1, 2, 12),)]
+    with pytest.raises(psycopg.DataError, match="overflow"):
+        fetch_rows("SELECT %s + %s", [2**63 - 1, 1])
+
+
 def test_a_quotient_is_rounded_at_20_places(fetch_rows, connection):
     query = "SELECT -2 / 3.0, 123456789012345678 / %s, 0.0 / 7"
     expected = [(Decimal("-0.66666666666666666667"), Decimal("17636684144620811.14285714285714285714"), 0)]
@@ -132,6 +149,8 @@ def test_a_value_that_would_differ_is_an_error(fetch_rows, query):
         "SELECT * FROM sales z LEFT JOIN (SELECT 3 AS n) b USING (n)",
         "SELECT id FROM (SELECT id FROM sales ORDER BY id DESC) x LIMIT 3",
         "WITH x AS (SELECT id FROM sales ORDER BY id DESC) SELECT array_agg(id) FROM x",
+        """SELECT x FROM (SELECT 1 AS x UNION SELECT 1.5) u
+           WHERE EXISTS (SELECT 1 FROM sales WHERE id = u.x * 2)""",
         "SELECT -id AS id FROM sales ORDER BY id + 0",
         "SELECT (n, id) > (2, 2) FROM sales",
         "SELECT n ISNULL FROM sales",

@@ -30,9 +30,13 @@ from harness.servers import ENVIRONMENT, SLOTDB, SLOTDB_SQL, TIMEOUT_SECONDS, ru
 def test_only_queries_run(fetch_rows, connection, create_table, tmp_path, template):
     table = create_table({1: {"n": 1}})
     (tmp_path / "private.csv").write_text("a\nprivate\n")
-    is_write = not template.startswith(("SELECT", "WITH"))
+    # The check of the statement's kind admits a query, so the check of the plan must refuse one that writes.
+    if not template.startswith(("SELECT", "WITH")):
+        message = "read-only"
+    else:
+        message = "(DDL|DML) not supported" if "INTO" in template else None
     for is_prepared in (False, True):
-        with pytest.raises(psycopg.DatabaseError, match="read-only" if is_write else None):
+        with pytest.raises(psycopg.DatabaseError, match=message):
             connection.execute(template.format(directory=tmp_path, table=table), prepare=is_prepared)
     assert [path.name for path in tmp_path.iterdir()] == ["private.csv"]
     assert fetch_rows(f"SELECT n FROM {table}") == [(1,)]

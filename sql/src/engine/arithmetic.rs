@@ -109,7 +109,7 @@ impl FunctionRewrite for ExactOperators {
                 return Ok(check_overflow(expression, schema));
             }
             Expr::ScalarFunction(call) if let Some(kind) = Macro::find_in(&call.func) => {
-                expression = kind.expand(&call.args, schema)?;
+                expression = check_overflow(kind.expand(&call.args, schema)?, schema).data;
             }
             // The casts that a statement spells out are macros, so this one is the planner's, as in VALUES.
             Expr::Cast(call) if can_round(&call.expr.get_type(schema)?, call.field.data_type()) => {
@@ -143,12 +143,6 @@ impl FunctionRewrite for ExactOperators {
                 let column_type = in_subquery.subquery.subquery.schema().field(0).data_type();
                 let mut column = cast(lit(ScalarValue::Null), column_type.clone());
                 convert_text_operands([&mut *in_subquery.expr, &mut column], schema)?;
-            }
-            Expr::Case(case) => {
-                let conditions = case.when_then_expr.iter_mut().map(|(condition, _)| &mut **condition);
-                convert_text_operands(conditions.chain(case.expr.as_deref_mut()), schema)?;
-                let results = case.when_then_expr.iter_mut().map(|(_, result)| &mut **result);
-                convert_text_operands(results.chain(case.else_expr.as_deref_mut()), schema)?;
             }
             Expr::ScalarFunction(call)
                 if matches!(call.name(), "coalesce" | "nvl" | "nullif" | "greatest" | "least") =>
@@ -240,7 +234,7 @@ fn convert_compared_operands<'a>(operands: impl IntoIterator<Item = &'a mut Expr
 }
 
 /// `operands` will get one type. If one is a decimal, a text literal becomes its exact number, and other text is an error.
-fn convert_text_operands<'a>(operands: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
+pub fn convert_text_operands<'a>(operands: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
     let operands =
         Vec::from_iter(operands.into_iter().filter_map(|operand| Some((operand.get_type(schema).ok()?, operand))));
     if operands.iter().any(|(data_type, _)| data_type.is_decimal()) {
@@ -270,7 +264,9 @@ pub fn parse_decimal(text: &str) -> Result<ScalarValue> {
 
 fn check_overflow(expression: Expr, schema: &DFSchema) -> Transformed<Expr> {
     match (expression.get_type(schema), expression) {
-        (Ok(data_type), Expr::BinaryExpr(BinaryExpr { left, op, right })) if data_type.is_integer() => {
+        (Ok(data_type), Expr::BinaryExpr(BinaryExpr { left, op, right }))
+            if data_type.is_integer() && op != Operator::Divide =>
+        {
             let kernel = match op {
                 Operator::Plus => Kernel::Add,
                 Operator::Minus => Kernel::Subtract,

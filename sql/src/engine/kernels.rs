@@ -97,8 +97,9 @@ pub fn get_scale(data_type: &DataType) -> i8 {
     }
 }
 
+/// With 40 whole digits. More would leave no room for the scale of another operand.
 pub fn create_wide_decimal(scale: i8) -> DataType {
-    DataType::Decimal256(DECIMAL256_MAX_PRECISION, scale)
+    DataType::Decimal256(DECIMAL256_MAX_PRECISION.min(40 + scale.unsigned_abs()), scale)
 }
 
 fn divide_arrays(dividends: &ArrayRef, divisors: &ArrayRef, data_type: &DataType) -> Result<ArrayRef> {

@@ -202,15 +202,15 @@ pub struct MacroOperators;
 
 impl ExprPlanner for MacroOperators {
     fn plan_binary_op(&self, operation: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
-        let has_date = || {
-            let mut types =
-                [&operation.left, &operation.right].into_iter().flat_map(|operand| operand.get_type(schema));
-            types.any(|data_type| data_type == DataType::Date32 || is_interval(&data_type))
-        };
+        let types =
+            [&operation.left, &operation.right].map(|operand| operand.get_type(schema).unwrap_or(DataType::Null));
+        // Two parameters have no type yet.
+        let has_date = types.iter().all(DataType::is_null)
+            || types.iter().any(|data_type| *data_type == DataType::Date32 || is_interval(data_type));
         let (kind, operator) = match operation.op {
             BinaryOperator::Divide => (Macro::Divide, Operator::Divide),
-            BinaryOperator::Plus if has_date() => (Macro::AddInterval, Operator::Plus),
-            BinaryOperator::Minus if has_date() => (Macro::SubtractInterval, Operator::Minus),
+            BinaryOperator::Plus if has_date => (Macro::AddInterval, Operator::Plus),
+            BinaryOperator::Minus if has_date => (Macro::SubtractInterval, Operator::Minus),
             _ => return Ok(PlannerResult::Original(operation)),
         };
         match binary_expr(operation.left, operator, operation.right).infer_placeholder_types(schema)?.0 {

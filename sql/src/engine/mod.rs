@@ -10,6 +10,7 @@ mod kernels;
 mod macros;
 mod statement;
 mod subqueries;
+mod types;
 
 use std::num::NonZeroU32;
 use std::sync::{Arc, OnceLock};
@@ -167,13 +168,16 @@ impl QueryPlan {
     }
 
     pub fn get_output_schema(&self) -> Result<SchemaRef> {
-        let plan =
-            self.state.analyzer().execute_and_check(self.plan.clone(), self.state.config_options(), |_, _| {})?;
+        let plan = self.state.analyzer().execute_and_check(
+            types::resolve_types(self.plan.clone())?,
+            self.state.config_options(),
+            |_, _| {},
+        )?;
         Ok(create_output_schema(plan.schema().as_arrow()))
     }
 
     pub async fn execute(self) -> Result<QueryOutput> {
-        let plan = self.state.create_physical_plan(&self.plan).await?;
+        let plan = self.state.create_physical_plan(&types::resolve_types(self.plan)?).await?;
         let schema = create_output_schema(&plan.schema());
         let batch_schema = schema.clone();
         let batches = execute_stream(plan, self.state.task_ctx())?;
@@ -203,7 +207,7 @@ pub fn cast_batch(batch: &RecordBatch, schema: &SchemaRef) -> datafusion::error:
     let arrays = batch.columns().iter().zip(schema.fields());
     let arrays = arrays.map(|(array, field)| {
         // Arithmetic checks only for 128 bits, and the text of a number with 39 digits would lack the last.
-        if let Some(decimals) = array.as_primitive_opt::<Decimal128Type>() {
+        if let Some(decimals) = array.as_primitive_opt::<Decimal128Type>().filter(|decimals| decimals.scale() >= 0) {
             decimals.validate_decimal_precision(DECIMAL128_MAX_PRECISION)?;
         }
         kernels::cast_array(array, field.data_type())

@@ -45,13 +45,11 @@ pub fn decode_parameters<S: Clone>(portal: &Portal<S>, types: &[Type]) -> PgWire
     if let ParamValues::List(parameters) = &mut parameters {
         // The library gives a decimal below 0.1, or a null one, an invalid precision, and rounds to 28 digits.
         for (index, parameter) in parameters.iter_mut().enumerate() {
-            let ScalarValue::Decimal128(mantissa, _, scale) = parameter.value else { continue };
-            parameter.value = match (mantissa, &portal.parameters[index]) {
-                (_, Some(text)) if portal.parameter_format.is_text(index) => {
-                    parse_decimal(&String::from_utf8_lossy(text))
-                }
-                (Some(mantissa), _) => parse_decimal(&format!("{mantissa}e-{scale}")),
-                (None, _) => Ok(ScalarValue::Decimal128(None, 1, 0)),
+            let ScalarValue::Decimal128(..) = parameter.value else { continue };
+            parameter.value = match &portal.parameters[index] {
+                Some(text) if portal.parameter_format.is_text(index) => parse_decimal(&String::from_utf8_lossy(text)),
+                Some(bytes) => parse_decimal(&decode_decimal(bytes).unwrap_or_default()),
+                None => Ok(ScalarValue::Decimal128(None, 1, 0)),
             }
             .map_err(SqlError::from)?;
         }
@@ -109,6 +107,14 @@ fn encode_decimal(text: &str) -> Vec<u8> {
         .chunks(4)
         .map(|chunk| chunk.iter().fold(0, |word, digit| word * 10 + u16::from(digit - b'0')));
     header.into_iter().chain(words).flat_map(u16::to_be_bytes).collect()
+}
+
+/// The inverse of [`encode_decimal`]. `None` unless `bytes` are a finite number.
+fn decode_decimal(bytes: &[u8]) -> Option<String> {
+    let words = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(i16::from_be_bytes));
+    let [_, exponent, sign @ (0 | 0x4000), _, digits @ ..] = &words[..] else { return None };
+    let fraction = String::from_iter(digits.iter().map(|digit| format!("{digit:04}")));
+    Some(format!("{}0.{fraction}e{}", if *sign == 0 { "" } else { "-" }, (i32::from(*exponent) + 1) * 4))
 }
 
 fn check_format_count(format: &Format, value_count: usize) -> Result<(), SqlError> {
