@@ -31,7 +31,7 @@ The plan was `datafusion-postgres` and `datafusion-functions-json` with a few ho
 |---|---|---|---|
 | `datafusion-postgres` | No authentication; plain text if the certificate fails to load; one context for all clients; a prepared statement keeps its plan, and so its snapshot | Reading | Own handlers on `pgwire` |
 | `pgwire` | Cancels only planning; `Execute` collects all rows first; buffers 1 GiB before login; a non-fatal login error leaves the connection ready for queries | Reading | Own message loop |
-| `arrow-pg` | Converts a parameter to its column's type, so `cents = 12.4` finds 12; encodes only 28 digits | Reading | Parameters keep their type; decimals are sent as text |
+| `arrow-pg` | Converts a parameter to its column's type, so `cents = 12.4` finds 12; encodes only 28 digits | Reading | Parameters keep their type; own encoding of decimals |
 | `datafusion-pg-catalog` | Its parser replaces some subqueries of the select list with NULL | Reading | Used only for statements on the catalog, which cannot read rows |
 | | Object ids belong to one instance, so `\d` showed no columns with an instance for each statement | `test_psql_describes_tables` | One instance for each connection |
 | `datafusion-functions-json` | Turns a cast of `->>` into a getter that returns NULL for another type | Known, not tried | Two operators of our own, which read duplicates and numbers as the nodes do |
@@ -41,7 +41,30 @@ The plan was `datafusion-postgres` and `datafusion-functions-json` with a few ho
 | `sqlparser` | `a IS DISTINCT FROM b AND c` binds as `(b AND c)` | The random queries | Refused |
 
 The random queries were first compared only with and without pushdown. That finds no bug that both paths share, so PostgreSQL is now the oracle for both.
-They cover filters of one table. Joins, windows and functions have only the reports and a few cases, so more such differences are likely.
+They cover filters of one table.
+
+## A second comparison with PostgreSQL
+
+A tester (a model) ran about 600 written statements and 6,000 random ones with joins, subqueries, groups and windows, on two small tables.
+`sql/tests/test_dialect.py` keeps a case of each difference. The written ones found most; only the random ones found the last three rows.
+
+| Wrong answer | Now |
+|---|---|
+| `2 / 3.0` was `0.6666`, `19.99::int` was 19, `avg` of integers was a float, and `(row_number() OVER () - 1) / 10` had a fraction | Own division and casts; wider averages; signed ranks |
+| `price::int = 3` was planned as `price = 3.00` | The optimizer cannot see into those casts |
+| `VALUES`, recursive queries, `lag` and `::numeric` rounded silently; a sum of 39 digits lost its last | Errors |
+| `end - start > interval '30 days'` was always false; a date plus 36 hours lost 12; `AT TIME ZONE` returned the instant; `extract` dropped fractions | PostgreSQL's results |
+| `NOT IN` under `OR` ignored NULL; correlated aggregates, windows and `OFFSET` gave other rows; `USING` in an outer join returned the NULL side; a subquery's order was dropped | Refused. Correct plans would be a planner of our own |
+| `CASE WHEN free THEN 0 ELSE price END * 3` was computed in integers, because our overflow check trusted the type of the first branch; likewise `UNION` | Types are resolved first |
+| The scale of `round` changed after planning, so a `CASE` around it returned 6e-17 for 6 | Its type is fixed by a cast |
+| A filter above a join compared `c.id` with itself instead of `b.id` | DataFusion's physical filter pushdown is off; the logical one remains |
+
+A quotient has 20 decimal places, whereas PostgreSQL chooses at least 16 significant digits for each value. An Arrow column has one scale, so the last digits can differ.
+The first wide type had 76 digits, and then had no common type with an operand of a greater scale.
+The first bound for `lpad` was a check of its count argument, which the optimizer folded once instead of for each row; the function itself is now wrapped.
+
+With all three read-only guards removed, `test_only_queries_run` fails only on its messages: DataFusion's planner then refuses each write itself.
+The reports cast PostgreSQL's `fee` to `numeric(28, 2)`. No fee has more places, so that only makes `psql` print the same trailing zeros, and the comparison stays exact.
 
 Tokens are passed through to the nodes instead of being checked against a copy of the security directory: the server then holds no secret but its TLS key, and has no rule of its own to get wrong.
 

@@ -30,9 +30,9 @@ def load_sales(cluster, postgres):
     [
         "round(price / 7, 12)",
         "round(price / 3 * 3, 8)",
-"CASE WHEN n > 1 THEN n ELSE round(price, 1) END",
-"CASE WHEN n > 1 THEN n ELSE round(price / 7, 1 + 2) END",
-"round(price, 1) < n",
+        "CASE WHEN n > 1 THEN n ELSE round(price, 1) END",
+        "CASE WHEN n > 1 THEN n ELSE round(price / 7, 1 + 2) END",
+        "round(price, 1) < n",
         "round(n / 3.0 * (price / 7), 10)",
         "round(avg(price) OVER (ORDER BY id), 12)",
         "round(avg(n + 9007199254740993) OVER (), 2)",

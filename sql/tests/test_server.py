@@ -174,6 +174,7 @@ def test_the_memory_limit_fails_only_the_query(cluster, create_table):
             "SELECT value FROM generate_series(1, 100000000) ORDER BY value % 1000",
             f"SELECT text FROM {table} LIMIT 3000",
             "SELECT length(repeat('x', 5000000))",
+            "SELECT length(replace(repeat('x', 3000), 'x', repeat('y', 3000)))",
             "SELECT max(length(lpad(value::text, 1000))) FROM generate_series(1, 8000)",
         ):
             with pytest.raises(errors.OutOfMemory, match="--memory-limit-mib"):

@@ -5,7 +5,6 @@ use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ScalarValue, internal_err, not_impl_err, plan_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
-use datafusion::functions::string::expr_fn::octet_length;
 use datafusion::logical_expr::Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr, RawWindowExpr};
@@ -93,10 +92,7 @@ impl ScalarUDFImpl for Widen {
 
 /// Expands macros, and makes an integer overflow or an implicit rounding an error.
 #[derive(Debug)]
-pub struct ExactOperators {
-    /// The most that one call of `repeat`, `lpad` or `rpad` may build.
-    pub max_value_bytes: usize,
-}
+pub struct ExactOperators;
 
 impl FunctionRewrite for ExactOperators {
     fn name(&self) -> &str {
@@ -152,15 +148,6 @@ impl FunctionRewrite for ExactOperators {
                     return not_impl_err!("{} of intervals is not supported; use CASE", call.name());
                 }
                 convert_text_operands(&mut call.args, schema)?;
-            }
-            Expr::ScalarFunction(call)
-                if let name @ ("repeat" | "lpad" | "rpad") = call.func.name()
-                    && let [text, count, ..] = &call.args[..] =>
-            {
-                let unit_size =
-                    if name == "repeat" { octet_length(text.clone()) } else { lit(char::MAX.len_utf8() as i64) };
-                let arguments = vec![cast(count.clone(), DataType::Int64), cast(unit_size, DataType::Int64)];
-                call.args[1] = Kernel::LimitSize { max_bytes: self.max_value_bytes }.call(arguments, DataType::Int64);
             }
             // The scale of the result changes when the optimizer folds the second argument, but CASE keeps the old one.
             Expr::ScalarFunction(call) if matches!(call.name(), "round" | "trunc") => {

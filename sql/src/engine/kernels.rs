@@ -6,7 +6,7 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Decima
 use datafusion::arrow::compute::kernels::numeric;
 use datafusion::arrow::compute::{CastOptions, cast_with_options, try_binary};
 use datafusion::arrow::datatypes::{
-    DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, Float64Type, Int64Type, IntervalMonthDayNanoType, i256,
+    DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, Float64Type, IntervalMonthDayNanoType, i256,
 };
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::exec_err;
@@ -16,7 +16,6 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_expr_common::datum;
 
-use crate::error::ErrorKind;
 use crate::json::ScaledNumber;
 
 const NANOSECONDS_PER_DAY: i128 = 86_400_000_000_000;
@@ -34,10 +33,6 @@ pub enum Kernel {
     /// A value that would be rounded is an error.
     ExactCast,
     CountNanoseconds,
-    /// Returns its first argument, a count, unless that many units of the second's size exceed `max_bytes` in a batch.
-    LimitSize {
-        max_bytes: usize,
-    },
 }
 
 impl Kernel {
@@ -79,7 +74,6 @@ impl ScalarUDFImpl for KernelFunction {
             Kernel::RoundingCast => cast_rounding(&get_array(0)?, &self.return_type)?,
             Kernel::ExactCast => cast_exactly(&get_array(0)?, &self.return_type)?,
             Kernel::CountNanoseconds => count_nanoseconds(&get_array(0)?, &self.return_type),
-            Kernel::LimitSize { max_bytes } => limit_size(get_array(0)?, &get_array(1)?, max_bytes)?,
         }))
     }
 }
@@ -170,15 +164,4 @@ fn count_nanoseconds(intervals: &ArrayRef, data_type: &DataType) -> ArrayRef {
         day_count * NANOSECONDS_PER_DAY + i128::from(interval.nanoseconds)
     });
     Arc::new(counts.with_data_type(data_type.clone()))
-}
-
-fn limit_size(counts: ArrayRef, unit_sizes: &ArrayRef, max_bytes: usize) -> Result<ArrayRef> {
-    let pairs = counts.as_primitive::<Int64Type>().iter().zip(unit_sizes.as_primitive::<Int64Type>());
-    let byte_count: i128 = pairs.filter_map(|(count, size)| Some(i128::from(count?.max(0)) * i128::from(size?))).sum();
-    if byte_count > max_bytes as i128 {
-        let message =
-            format!("a function would build {byte_count} bytes at once; --memory-limit-mib allows {max_bytes}");
-        return Err(ErrorKind::OutOfMemory.with_message(message).into());
-    }
-    Ok(counts)
 }

@@ -5,6 +5,7 @@
 
 mod arithmetic;
 mod dialect;
+mod growing_functions;
 mod json_operators;
 mod kernels;
 mod macros;
@@ -33,6 +34,7 @@ use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::pg_catalog::{create_current_database_udf, create_current_schema_udf, setup_pg_catalog};
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use growing_functions::{GROWING_FUNCTIONS, GrowingFunction};
 pub use statement::{MAX_STATEMENT_BYTES, ParsedStatement, parse_statements};
 
 use crate::error::Result;
@@ -62,9 +64,8 @@ pub struct Engine {
 
 impl Engine {
     pub fn new(args: &EngineArgs) -> Result<Self> {
-        let memory_bytes = (args.memory_limit_mib.get() as usize) << 20;
         let runtime = RuntimeEnvBuilder::new()
-            .with_memory_limit(memory_bytes, 1.0)
+            .with_memory_limit((args.memory_limit_mib.get() as usize) << 20, 1.0)
             .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled))
             .build_arc()?;
         runtime.deregister_object_store(ObjectStoreUrl::local_filesystem().as_ref())?;
@@ -86,8 +87,11 @@ impl Engine {
         let mut rules = PhysicalOptimizer::new().rules;
         rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
         let mut base_state = builder.with_expr_planners(planners).with_physical_optimizer_rules(rules).build();
-        let max_value_bytes = memory_bytes / base_state.config().target_partitions();
-        base_state.register_function_rewrite(Arc::new(arithmetic::ExactOperators { max_value_bytes }))?;
+        base_state.register_function_rewrite(Arc::new(arithmetic::ExactOperators))?;
+        for name in GROWING_FUNCTIONS {
+            let (function, memory_pool) = (base_state.udf(name)?, base_state.runtime_env().memory_pool.clone());
+            base_state.register_udf(Arc::new(GrowingFunction { function, memory_pool }.into()))?;
+        }
         for name in REMOVED_FUNCTIONS.into_iter().chain(["date_part"]) {
             base_state.deregister_udf(name)?;
         }
