@@ -56,7 +56,7 @@ impl ScannedRangeArgs {
 #[derive(clap::Args)]
 pub struct FilterArgs {
     /// Only the rows whose field passes this comparison, such as: --where state == '"paid"'. It can be repeated.
-    #[arg(long = "where", num_args = 3, allow_negative_numbers = true, value_names = ["PATH", "OPERATOR", "JSON"])]
+    #[arg(long = "where", num_args = 3, allow_hyphen_values = true, value_names = ["PATH", "OPERATOR", "JSON"])]
     filters: Vec<String>,
 }
 

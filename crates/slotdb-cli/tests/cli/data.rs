@@ -265,6 +265,9 @@ fn scan_is_filtered_projected_counted_and_split() {
         assert_eq!((rows.len(), &rows[0]["value"]), (3, &expected));
     }
     assert_eq!(run_json(&server, &[&["count", "--end", "3"], &filters[..]].concat(), 0)[0]["row_count"], 2);
+    let count_above =
+        |operand| run_json(&server, &["count", "seats", "--where", "n", ">", operand], 0)[0]["row_count"].clone();
+    assert_eq!(count_above("-1e-7"), count_above("-0.5"));
     assert_eq!(run_json(&server, &["split-ranges", "seats", "--parts", "2"], 0), [json!([2])]);
     server.run_client(&["count", "seats", "--where", "state", "==", "paid"]).expect_error(r#"field "state""#);
     server.run_client(&["count", "seats", "--where", "n", "=", "1"]).expect_error("operator must be one of");
