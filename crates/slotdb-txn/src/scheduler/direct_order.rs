@@ -53,7 +53,7 @@ impl DirectOrder {
     /// `catalog` and `log_time` are those at the start of the epoch. A leader confirms inserts only into committed tables.
     pub fn record_start(&mut self, catalog: &Catalog, log_time: Timestamp) {
         self.raise_max_time(log_time);
-        if !catalog.has_direct_table() {
+        if !catalog.has_direct_table() || is_planted(PlantedBug::DecideBeforeInboxSearch) {
             (self.ordered_until, self.max_time) = (Instant::NEVER, Timestamp::MAX);
         }
     }

@@ -287,7 +287,7 @@ impl Oracle {
         self.time_model.check_batch_time(self.now, batch.time)?;
         let origins = batch.iter_entries().filter_map(|(_, entry)| entry.origin);
         let start_times = origins.filter_map(|origin| Some(self.intents.get(&origin.intent_id)?.started_at));
-        self.time_model.record_batch(self.now, batch.time, start_times.max().unwrap_or_default());
+        self.time_model.record_batch(self.now, batch.time, start_times.max().unwrap_or_default())?;
         self.batches.push(CommittedBatch { header, batch: batch.clone() });
         for (position, entry) in batch.iter_entries() {
             self.evaluator.tables.times.push(batch.time);

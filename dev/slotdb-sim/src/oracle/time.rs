@@ -132,10 +132,11 @@ impl TimeModel {
         -self.get_lag_ms(instant, time) > self.get_max_error_ms()
     }
 
-    /// `last_started_at` is the latest start of a write in the batch.
-    pub(super) fn record_batch(&mut self, now: Instant, time: Timestamp, last_started_at: Instant) {
+    /// `last_started_at` is the latest start of a write in the batch. A `time` before that shortens the write's TTL.
+    pub(super) fn record_batch(&mut self, now: Instant, time: Timestamp, last_started_at: Instant) -> CheckResult {
         let earlier_started_at = self.batches.last().map_or(Instant(0), |(.., started_at)| *started_at);
         self.batches.push((time, now, last_started_at.max(earlier_started_at)));
+        if last_started_at > Instant(0) { self.check_progress(last_started_at, time) } else { Ok(()) }
     }
 
     /// A read as of `time` has succeeded. As a real time, it must select the writes around that time.

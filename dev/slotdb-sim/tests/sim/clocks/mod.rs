@@ -5,6 +5,7 @@ mod planted_bugs;
 mod read_times;
 mod restarts;
 mod steps;
+mod takeovers;
 
 use std::time::Duration;
 
