@@ -15,6 +15,8 @@ pub(super) struct UnloggedClock {
     pub log: ClockLog,
     /// Its lease is the latest of another node, until this node has reached a leader or leads.
     stored: LegacyClock,
+    /// The latest log time that this node has seen to be accurate. It does not know when an earlier lag began.
+    accurate_until: Timestamp,
     /// When the latest GET of `time-lags` that has been answered was sent.
     read_at: Option<Instant>,
     next_request_at: Instant,
@@ -22,7 +24,21 @@ pub(super) struct UnloggedClock {
 
 impl UnloggedClock {
     pub fn new(stored: LegacyClock) -> Self {
-        Self { log: stored.to_clock_log(), stored, read_at: None, next_request_at: Instant(0) }
+        Self {
+            log: stored.to_clock_log(),
+            stored,
+            accurate_until: Timestamp(0),
+            read_at: None,
+            next_request_at: Instant(0),
+        }
+    }
+
+    /// `record` describes this node's estimate `time`, which is a leader's if `is_anchored`.
+    pub fn apply_record(&mut self, record: ClockRecord, time: Timestamp, is_anchored: bool) {
+        self.log.apply_record(record, time, self.accurate_until.min(time));
+        if is_anchored && record.is_accurate() {
+            self.accurate_until = time;
+        }
     }
 
     /// A leader of release 0.4.0 may add a lag that this node has not seen, so it reads `time-lags` until the raise.

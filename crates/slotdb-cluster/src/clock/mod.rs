@@ -284,7 +284,7 @@ impl LogClock {
         }
         let Estimate { time, record, .. } = self.estimate;
         if let Some(unlogged) = self.unlogged.as_mut().filter(|_| !self.is_provisional) {
-            unlogged.log.apply_record(record, time, time.min(self.head.0));
+            unlogged.apply_record(record, time, self.is_anchored);
         }
         if was_accurate && !record.is_accurate() {
             tracing::warn!(?record, "this node's clock or the store's differs from log time, so times are refused");

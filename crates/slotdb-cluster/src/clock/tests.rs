@@ -198,3 +198,16 @@ fn new_database_is_accurate_with_any_skew_below_the_limit() {
         }
     }
 }
+
+/// The lease is from before the lag, and only the leader's answer shows it.
+#[test]
+fn node_that_joins_a_lag_at_version_4_refuses_all_earlier_times() {
+    let (now, catalog, head_time) = (create_now(0, MINUTE_MS), Catalog::default(), ORIGIN.add_offset_ms(50_000));
+    let sample = create_store_sample(now, MINUTE_MS, 0);
+    let mut clock = LogClock::new(now, sample, LegacyClock::default(), head_time, &catalog);
+    clock.record_lease_response(&StoreResponse::NotFound, NodeId(1));
+    clock.record_store_sample(now, sample);
+    clock.record_leader_time(now, now.instant, head_time, now.wall_clock..=now.wall_clock);
+    clock.record_store_sample(now, sample);
+    assert!(!is_time_valid(&clock, 40_000));
+}

@@ -10,6 +10,7 @@ use slotdb_cluster::{CloseCause, Input, Node, NodeConfig, NodeTuning, OperationI
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::get_format_version;
 use slotdb_format::ids::{ConnectionId, NodeId};
+use slotdb_format::legacy::clock::LegacyClock;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, StoreRequest};
 use slotdb_format::stored::lease::decode_renewed_at;
@@ -377,7 +378,9 @@ impl Machine {
                     let lease = context.environment.store.bucket.get_bytes(&ObjectName::Lease.to_string());
                     let renewed_at = lease.and_then(|bytes| decode_renewed_at(bytes));
                     context.oracle.time_model.record_node_start(true_time, self.index, config.store_clock, renewed_at);
-                    process.node = Some(Box::new(Node::new(now, config, checkpoint, Default::default())));
+                    let lease = context.environment.store.bucket.get_object(&ObjectName::Lease.to_string()).cloned();
+                    let legacy_clock = LegacyClock { lease, ..LegacyClock::default() };
+                    process.node = Some(Box::new(Node::new(now, config, checkpoint, legacy_clock)));
                 }
                 (None, _) => unreachable!("only a checkpoint is opened before the node starts"),
             }
