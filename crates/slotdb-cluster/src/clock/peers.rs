@@ -41,3 +41,22 @@ impl PeerClocks {
         Some(*ranges.select_nth_unstable_by_key(index, |range| range.start).1)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use slotdb_format::ids::ConnectionId;
+
+    use super::*;
+
+    #[test]
+    fn only_other_machines_vote_and_only_while_recent() {
+        let (mut peers, now, wall_clock) = (PeerClocks::default(), Instant(1 << 40), Timestamp(1 << 40));
+        let (link, requested_at) = (PeerLink::Inbound(ConnectionId(1)), now - Duration::from_millis(5));
+        assert!(!peers.record_vote(now, link, requested_at, Now { instant: requested_at, wall_clock }));
+        assert_eq!(peers.get_median(now, Instant(0)), None);
+
+        assert!(peers.record_vote(now, link, requested_at, Now { instant: Instant(1 << 30), wall_clock }));
+        assert!(peers.get_median(now, requested_at).is_some_and(|range| range.contains(wall_clock)));
+        assert_eq!([peers.get_median(now, now), peers.get_median(now + MAX_VOTE_AGE, Instant(0))], [None, None]);
+    }
+}
