@@ -48,7 +48,7 @@ Each of those could fail while commits continued, and a successor had to guess. 
 The `tester2` tester, a model, then found four more:
 
 - A write that had reached the scheduler before the claim got the last batch's time if a pause came between the two, and a seat was held twice. Writes now stay with the leader until its sequencer runs.
-- `time-lags` was read once, at the start, on the guess that a follower sees each later lag itself. A paused one does not. It is now read until the version is raised.
+- `time-lags` was read once, at the start, on the guess that a follower sees each later lag itself. A paused one does not. It is now read again for such a read and for the raise.
 - A new database started at the lower end of the store's range, so a store 1.5 s behind made every time invalid.
 - A start took a wall clock 0.9 s ahead for a step, and lost the width of a sample. Restarts between two such machines added up to a lag of 3.2 s.
 

@@ -41,7 +41,7 @@ impl UnloggedClock {
         }
     }
 
-    /// A leader of release 0.4.0 may add a lag that this node has not seen, so it reads `time-lags` until the raise.
+    /// A leader of release 0.4.0 may add a lag that this node has not seen, so a read and the raise need `time-lags`.
     pub fn poll_request(&mut self, now: Instant) -> bool {
         let is_due = now >= self.next_request_at;
         if is_due {
@@ -62,7 +62,7 @@ impl UnloggedClock {
     }
 
     pub fn has_time_lags_at(&self, instant: Instant) -> bool {
-        self.read_at.is_some_and(|read_at| instant <= read_at + 2 * REQUEST_INTERVAL)
+        self.read_at.is_some_and(|read_at| instant <= read_at + REQUEST_INTERVAL)
     }
 
     /// Returns the object with the latest reading.

@@ -144,9 +144,9 @@ impl LogClock {
         self.unlogged.as_ref().is_none_or(|clock| clock.has_time_lags_at(instant))
     }
 
-    /// Whether a GET of `time-lags` is due.
+    /// Whether a GET of `time-lags` may be sent, for a caller that lacks [`Self::has_time_lags_at`].
     pub fn poll_time_lags_request(&mut self, now: Instant) -> bool {
-        self.head.0 > Timestamp(0) && self.unlogged.as_mut().is_some_and(|clock| clock.poll_request(now))
+        self.unlogged.as_mut().is_some_and(|clock| clock.poll_request(now))
     }
 
     pub fn record_time_lags(&mut self, sent_at: Instant, response: &StoreResponse) {

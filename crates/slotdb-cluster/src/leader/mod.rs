@@ -123,10 +123,6 @@ impl Leader {
         self.epoch.log.is_active()
     }
 
-    pub fn get_takeover_instant(&self) -> Instant {
-        self.epoch.started_at
-    }
-
     pub fn is_sequencing(&self) -> bool {
         self.scheduler.has_sequencer()
     }

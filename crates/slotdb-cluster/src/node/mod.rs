@@ -228,6 +228,9 @@ impl Node {
         self.raise_version_if_due(instant);
         self.run_role(now)?;
         self.reads.run_due_work((instant, &self.clock), &self.replica, &mut self.effects);
+        if std::mem::take(&mut self.reads.needs_time_lags) {
+            self.request_time_lags(instant);
+        }
         let is_checkpointer = match &self.role {
             Role::Leader(leader) => leader.is_checkpointer(),
             Role::Follower(follower) => follower.is_checkpointer(),
@@ -246,13 +249,16 @@ impl Node {
         let (head_time, catalog) = (self.get_log_head().time, self.replica.state.get_catalog());
         let leader = if let Role::Leader(leader) = &self.role { Some(leader) } else { None };
         self.clock.follow_log(now, (head_time, catalog), leader.is_some_and(|leader| leader.is_sequencing()));
-        if self.clock.poll_time_lags_request(now.instant) {
-            let operation = Operation::ReadTimeLags { sent_at: now.instant };
-            self.effects.start_store_request(operation, StoreRequest::Get(ObjectName::TimeLags));
-        }
         // A leader's own batches would undo each correction of its estimate that exceeds the skew.
         if !leader.is_some_and(|leader| leader.has_reached_time(head_time)) {
             self.clock.raise_time(now.instant, head_time);
+        }
+    }
+
+    fn request_time_lags(&mut self, now: Instant) {
+        if self.clock.poll_time_lags_request(now) {
+            let request = StoreRequest::Get(ObjectName::TimeLags);
+            self.effects.start_store_request(Operation::ReadTimeLags { sent_at: now }, request);
         }
     }
 

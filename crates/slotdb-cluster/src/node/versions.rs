@@ -59,9 +59,10 @@ impl Node {
         let versions = &mut self.peer_versions;
         match &mut self.role {
             Role::Leader(leader) if leader.is_active() && versions.outdated_links.is_empty() => {
-                if now - *versions.supported_since.get_or_insert(now) >= self.config.tuning.version_raise_delay
-                    && self.clock.has_time_lags_at(leader.get_takeover_instant())
-                {
+                let due_at = *versions.supported_since.get_or_insert(now) + self.config.tuning.version_raise_delay;
+                if now >= due_at && !self.clock.has_time_lags_at(due_at) {
+                    self.request_time_lags(now);
+                } else if now >= due_at {
                     tracing::info!(version = %ClusterVersion::LATEST, "raising the cluster version");
                     leader.raise_cluster_version();
                 }

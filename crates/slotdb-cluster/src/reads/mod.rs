@@ -71,6 +71,8 @@ pub(super) struct Reads {
     /// The latest log time that is due and that a read waits for, until the leader is told.
     awaited_time: Option<Timestamp>,
     advance_requested_at: Instant,
+    /// A read as of a time waits for the object `time-lags`.
+    pub needs_time_lags: bool,
 }
 
 impl Reads {
@@ -126,6 +128,8 @@ impl Reads {
                     self.awaited_time = self.awaited_time.max(Some(read.min_time));
                     effects.wake_at(now + BARRIER_INTERVAL);
                 }
+                self.needs_time_lags |= matches!(read.request.consistency, Consistency::AtTime(_))
+                    && !clock.has_time_lags_at(read.received_at);
                 read.permits = None;
                 self.waiting.push(read);
             }
