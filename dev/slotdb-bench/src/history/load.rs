@@ -149,6 +149,7 @@ impl Contents {
                 Event::Watch(record) => contents.watches.push(record),
                 Event::Fault(record) => contents.faults.push(record),
                 Event::NodeAddress(address) => contents.clients[0].node_address = Some(address),
+                Event::OrderIndexCount(count) => contents.clients[0].order_index_count = count,
                 Event::End => return Ok(contents),
                 Event::Start(_) => bail!("it has two start events"),
             }

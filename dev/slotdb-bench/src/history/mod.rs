@@ -30,6 +30,8 @@ pub use write::{ACCOUNT_COUNT, BALANCE_FIELD, OPENING_BALANCE, Table, TableNames
 
 const FILE_EXTENSION: &str = "history";
 
+/// `benchmarks/rolling-upgrade` checks histories of the previous release, so append variants here and in every
+/// recorded type, and add no encoded fields.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
     /// The first event of a file.
@@ -39,9 +41,10 @@ pub enum Event {
     Fault(FaultRecord),
     /// The node that the client was connected to just before the fault.
     NodeAddress(String),
-    Watch(WatchRecord),
     /// The last event of a complete file.
     End,
+    Watch(WatchRecord),
+    OrderIndexCount(u8),
 }
 
 impl Event {
@@ -60,7 +63,8 @@ impl Event {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ClientInfo {
     pub table_prefix: String,
-    /// The value of `--order-indexes`.
+    /// The value of `--order-indexes`. It is recorded as [`Event::OrderIndexCount`].
+    #[serde(skip)]
     pub order_index_count: u8,
     /// `None` for a client whose requests are checked but not measured.
     pub schedule: Option<Schedule>,
@@ -248,7 +252,9 @@ pub enum StorageCondition {
 /// Creates the file of one client in `directory`. `name` must be unique within the run.
 pub fn create_history_file(directory: &Path, name: &str, info: ClientInfo) -> anyhow::Result<FrameFileWriter<Event>> {
     let mut file = FrameFileWriter::create(&directory.join(format!("{name}.{FILE_EXTENSION}")))?;
+    let index_count = Event::OrderIndexCount(info.order_index_count);
     file.append(&Event::Start(info))?;
+    file.append(&index_count)?;
     Ok(file)
 }
 

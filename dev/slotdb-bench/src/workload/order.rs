@@ -55,12 +55,30 @@ impl OrderFormat {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "RecordedOrder", into = "RecordedOrder")]
 pub struct Order {
     pub id: u128,
     /// A JSON body is never shorter than its required fields, which have about 100 bytes.
     pub body_bytes: u32,
     pub is_json: bool,
     pub has_idempotency_key: bool,
+}
+
+/// An order in a history: its id, and `body_bytes` with the flags in bits 32 and 33.
+#[derive(Serialize, Deserialize)]
+struct RecordedOrder(u128, u64);
+
+impl From<Order> for RecordedOrder {
+    fn from(order: Order) -> Self {
+        let flags = u64::from(order.is_json) << 32 | u64::from(order.has_idempotency_key) << 33;
+        Self(order.id, u64::from(order.body_bytes) | flags)
+    }
+}
+
+impl From<RecordedOrder> for Order {
+    fn from(RecordedOrder(id, bits): RecordedOrder) -> Self {
+        Self { id, body_bytes: bits as u32, is_json: bits >> 32 & 1 == 1, has_idempotency_key: bits >> 33 & 1 == 1 }
+    }
 }
 
 impl Order {

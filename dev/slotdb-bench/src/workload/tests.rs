@@ -147,3 +147,13 @@ fn a_json_order_of_any_size_is_valid() {
         assert!(body.len() == body_bytes as usize || (body_bytes as usize..100).contains(&body.len()));
     }
 }
+
+#[test]
+fn recorded_order_keeps_its_flags_and_without_them_is_an_id_and_a_size() {
+    use slotdb_format::codec::{append_value, decode_value};
+    assert_eq!(append_value(&Order::new(7, u32::MAX), Vec::new()), append_value(&(7_u128, u32::MAX), Vec::new()));
+    for (is_json, has_idempotency_key) in [(false, false), (false, true), (true, false), (true, true)] {
+        let order = Order { is_json, has_idempotency_key, ..Order::new(u128::MAX, u32::MAX) };
+        assert_eq!(decode_value::<Order>(&append_value(&order, Vec::new())).unwrap(), order);
+    }
+}
