@@ -45,6 +45,22 @@ fn time_argument_is_refused_while_log_time_lags() {
 }
 
 #[test]
+fn time_argument_is_refused_after_a_restart_with_right_clocks_while_log_time_still_lags() {
+    let store = Store::start();
+    let mut node = store.start_node_with_lagging_log_time(10_000);
+    run_client(&node, &["create-table", "prices"]);
+    put_row(&node, &["prices", "1", "9800"]);
+    store.emulator.set_clock_offset_ms(0).unwrap();
+    node.stop(Signal::TERM);
+    let node = store.start_node(LIVE, "100");
+    let time = chrono::DateTime::<chrono::Utc>::from(std::time::SystemTime::now()).to_rfc3339();
+    // The log time of this write is before `time`.
+    put_row(&node, &["prices", "1", "0"]);
+    let output = node.run_client(&["restore-table", "prices", "--as", "copy", "--at-time", &time]);
+    assert!(output.stderr.contains("could select a later write"), "{}{}", output.stdout, output.stderr);
+}
+
+#[test]
 fn time_argument_is_refused_while_log_time_is_ahead() {
     let store = Store::start();
     let mut node = store.start_node_with_lagging_log_time(-6000);
