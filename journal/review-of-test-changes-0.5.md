@@ -30,7 +30,7 @@ The review ends at the commit "Check the races of unreserved inserts again". Of 
 | Positions in `history.rs`, and tests of a newer format or another protocol version | One entry more, and other version numbers | As strict |
 | `token_ids.rs` | Tagged ids replace untagged ones | As strict, with the same burst |
 | Purged rejections in the simulation and the audit | A path or a dropped name may be missing | As strict for the new promise: only up to a purge, and a name only after its drop. The simulation calls the product's `erase_user_text`, so `user_text.rs` is the independent check |
-| `benchmarks/rolling-upgrade` | The checked load of the old binary ends before the raise | **Weaker**: after the raise that client only creates a table, puts and gets. The old Python and Node.js clients still run through it |
+| `benchmarks/rolling-upgrade` | The checked load of the old binary ends before the raise | **Weaker at first**, because the new checker could not read that release's histories. They have its encoding again, and the load spans the raise. The exit code of `status` beside an old node had been dropped too, and is checked again |
 
 ## Deleted tests
 
@@ -43,3 +43,14 @@ The review ends at the commit "Check the races of unreserved inserts again". Of 
 | `named_token_resolves_untagged_ids_within_its_tables` | That is now refused, which `named_token_cannot_use_an_untagged_id` asserts |
 | `the_probe_needs_no_further_put_for_the_clock_after_slow_creates` | The clock comes from no PUT any more |
 | `status_names_an_old_leader_only_while_it_is_active` | It went with its feature: a node that has not reached an earlier release's leader now reports no leader |
+
+## Reproduction scripts that no longer test their promise
+
+Another model ran the scripts of earlier bugs on real processes. It read each successor below, and repeated each scenario with an adapted script.
+
+| Script | Why it is void | Adapted script | Successor |
+|---|---|---|---|
+| `stores/azure_probe_accepts_denied_delete` | It passes because its mock has no `Date`, for which the node exits earlier. Its control run fails | With `Date`, ranges and MD5, the node exits on the DELETE's 403, and starts if deletes are permitted | `denied_part_of_an_azure_batch_is_a_permanent_error` and `store_that_denies_any_one_kind_of_request_is_refused`. As strict together; no test runs the whole probe on Azure's protocol |
+| `membership/cold_cache_overstates_delayed_requests` | It passes because its pattern matches no message | `status` reported 77 reads/s, and the clients measured 80 slow reads/s beside their cache hits | `cold_cache_is_described_by_the_misses_of_its_node_and_not_by_hits`. As strict for the cause: nine times the requests give the same message |
+| `limits/store_clock_at_creation_shifts_history` | It fills a database of format 2 through the new client, which that release does not serve | Filled by that release's command, the time is refused, also after a stay on 0.4.0 | No test had a corrected clock and a restart on real processes, so `time_argument_is_refused_after_a_restart_with_right_clocks_while_log_time_still_lags` is new. `upgrade_keeps_a_difference_from_real_time_and_refuses_its_times` has the old data |
+| `user/upgrade_status_never_succeeds` | It only runs a node of format 2 beside a new one, which stays unready and logs the upgrade step | It passes beside 0.4.0 | None for that mixture. `benchmarks/rolling-upgrade` has the case of 0.4.0 |
