@@ -19,10 +19,11 @@ export class Database {
 
   /** `addresses` are `host:port` strings, or one string with commas between them. The first request connects. */
   static connect(addresses: string | readonly string[], options: types.ConnectOptions = {}): Database {
-    const { token, caCertificatePem, tlsServerName, databaseId, ...handleOptions } = wire.readOptions(options);
+    const { token, caCertificatePem, tlsServerName, databaseId, discoverNodes, ...handleOptions } =
+      wire.readOptions(options);
     const list = typeof addresses === "string" ? addresses.split(",").map((address) => address.trim()) : addresses;
     if (!Array.isArray(list)) throw new InvalidInputError(`addresses must be a string or an array, not ${list}`);
-    const argumentsJson = encodeJson([list, token, caCertificatePem, tlsServerName, databaseId]);
+    const argumentsJson = encodeJson([list, token, caCertificatePem, tlsServerName, databaseId, discoverNodes]);
     const native = callNative(() => new nativeModule.Database(argumentsJson));
     return new Database(native, handleOptions);
   }

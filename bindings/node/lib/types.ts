@@ -27,6 +27,8 @@ export interface ConnectOptions extends Options {
   tlsServerName?: string;
   /** Use only nodes of this database. By default all addresses must serve the same one. */
   databaseId?: string;
+  /** With `false`, the client does not use the other nodes of the cluster while no given address answers. */
+  discoverNodes?: boolean;
 }
 
 /** Rows under `prefix`, from `start` inclusive to `end` exclusive. With `index`, these bound the indexed values. */

@@ -14,6 +14,8 @@ use crate::rows::{encode_change_set, encode_page};
 use crate::runtime::spawn_promise;
 use crate::text::{convert_error, parse_json};
 
+type ConnectArguments = (Vec<String>, Option<String>, Option<String>, Option<String>, Option<String>, Option<bool>);
+
 #[napi]
 pub struct Database(slotdb::Database);
 
@@ -21,13 +23,19 @@ pub struct Database(slotdb::Database);
 impl Database {
     #[napi(constructor)]
     pub fn new(arguments_json: String) -> Result<Self> {
-        let (addresses, token, pem, tls_server_name, database_id): (Vec<String>, _, Option<String>, _, Option<String>) =
+        let (addresses, token, pem, tls_server_name, database_id, discover_nodes): ConnectArguments =
             parse_json(&arguments_json).map_err(convert_error)?;
         let ca_certificate_pem = pem.map(String::into_bytes);
         let database_id = database_id.as_deref().map(str::parse::<DatabaseId>).transpose();
         let database_id = database_id.map_err(|error| convert_error(InvalidInput(error.to_string()).into()))?;
-        let options =
-            ConnectOptions { database_id, token, ca_certificate_pem, tls_server_name, ..ConnectOptions::default() };
+        let options = ConnectOptions {
+            database_id,
+            token,
+            ca_certificate_pem,
+            tls_server_name,
+            discover_nodes: discover_nodes.unwrap_or(true),
+            ..ConnectOptions::default()
+        };
         slotdb::Database::connect_lazily(addresses, options).map(Self).map_err(convert_error)
     }
 

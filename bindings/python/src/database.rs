@@ -30,11 +30,18 @@ impl Database {
         ca_certificate_pem: Option<Vec<u8>>,
         tls_server_name: Option<String>,
         database_id: Option<&str>,
+        discover_nodes: bool,
     ) -> PyResult<Self> {
         let database_id = database_id.map(str::parse::<DatabaseId>).transpose();
         let database_id = database_id.map_err(|error| convert_error(py, InvalidInput(error.to_string()).into()))?;
-        let options =
-            ConnectOptions { database_id, token, ca_certificate_pem, tls_server_name, ..ConnectOptions::default() };
+        let options = ConnectOptions {
+            database_id,
+            token,
+            ca_certificate_pem,
+            tls_server_name,
+            discover_nodes,
+            ..ConnectOptions::default()
+        };
         slotdb::Database::connect_lazily(addresses, options)
             .map(|database| Self(database, FractionType::default()))
             .map_err(|error| convert_error(py, error))

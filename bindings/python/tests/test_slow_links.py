@@ -53,7 +53,7 @@ def test_full_page_crosses_a_slow_link() -> None:
         assert all(executor.map(lambda key: database.insert("rows", key, os.urandom(50_000)), range(100)))
 
         def count_rows(command: tuple[str, ...]) -> int:
-            arguments = [BINARY, *command, "--json", "--nodes", slow_address, "--timeout-ms", "3000"]
+            arguments = [BINARY, *command, "--json", "--no-discovery", "--nodes", slow_address, "--timeout-ms", "3000"]
             return subprocess.check_output(arguments, timeout=10 * TIMEOUT_SECONDS).count(b'"value_base64"')
 
         assert list(executor.map(count_rows, commands)) == [100] * len(commands)
@@ -65,7 +65,7 @@ def test_upload_that_outlasts_the_stall_timeout_of_the_node_commits() -> None:
         slotdb.Database(address, timeout=TIMEOUT_SECONDS) as database,
         # The row needs 66 s, and a node closes a stalled connection after 30 to 60 s.
         open_slow_link(address, 15_000) as slow_address,
-        slotdb.Database(slow_address, timeout=2 * TIMEOUT_SECONDS) as slow_database,
+        slotdb.Database(slow_address, discover_nodes=False, timeout=2 * TIMEOUT_SECONDS) as slow_database,
     ):
         database.create_table("rows")
         assert slow_database.insert("rows", 1, os.urandom(1_000_000))
@@ -86,7 +86,7 @@ def test_repeated_restore_table_looks_up_its_batches_behind_a_page() -> None:
         )
         arguments = [BINARY, "restore-table", "rows", "--as", "copy", "--at-position", str(position["position"])]
         subprocess.check_call([*arguments, "--nodes", address], timeout=TIMEOUT_SECONDS)
-        arguments += ["--json", "--concurrency", "1", "--nodes", slow_address, "--timeout-ms", "3000"]
+        arguments += ["--json", "--concurrency", "1", "--no-discovery", "--nodes", slow_address, "--timeout-ms", "3000"]
         assert json.loads(subprocess.check_output(arguments, timeout=10 * TIMEOUT_SECONDS))["resumed_count"] == 161
 
 
@@ -98,7 +98,7 @@ def test_write_with_tls_crosses_a_slow_link(start_node: StartNode, tmp_path: Pat
         addresses = [stack.enter_context(open_slow_link(address, 32_000)) for _ in range(3)]
         options: dict[str, Any] = {"token": token, "ca_certificate": directory / "ca.pem"}
         stack.enter_context(slotdb.Database(address, timeout=TIMEOUT_SECONDS, **options)).create_table("rows")
-        database = stack.enter_context(slotdb.Database(addresses, timeout=10, **options))
+        database = stack.enter_context(slotdb.Database(addresses, discover_nodes=False, timeout=10, **options))
         database.list_tables()
         time.sleep(1)
         # The link needs 7 s.

@@ -104,8 +104,10 @@ pub enum Acknowledgement {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ClientOutput {
     /// Open a connection and perform the handshake. Report `handle_connected` or `handle_closed`. At most two
-    /// connections exist at once.
+    /// connections stay open at once.
     Connect { connection_id: ConnectionId, node_index: usize },
+    /// As `Connect`, to an address from [`slotdb_format::wire::ClientResponse::Nodes`].
+    ConnectLearned { connection_id: ConnectionId, address: String },
     /// Drop the connection or the attempt to open it. No `handle_closed` is needed.
     Disconnect(ConnectionId),
     /// Emitted exactly once for each request that was started.

@@ -15,6 +15,7 @@
 //!   takes both at the same moment, when it is transmitted. A strong read waits for the fold instead.
 
 mod coalescing;
+mod discovery;
 mod error;
 mod intent_ids;
 mod io;
@@ -36,6 +37,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coalescing::Coalescer;
+use discovery::Discovery;
 pub use error::{ClientError, RefusalReason, UnavailabilityCode};
 use intent_ids::IntentIds;
 pub use io::{
@@ -67,6 +69,7 @@ const MAX_UNSETTLED_PER_WRITER: u64 = MAX_UNSETTLED_INTENTS / 4;
 pub struct Client {
     limits: ClientLimits,
     link: Link,
+    discovery: Discovery,
     relocation: Relocation,
     coalescer: Coalescer,
     pending: PendingRequests,
@@ -93,6 +96,7 @@ impl Client {
         Self {
             limits: config.limits,
             link: Link::new(config.seed, config.node_count),
+            discovery: Discovery::new(config.seed),
             relocation: Relocation::default(),
             coalescer: Coalescer::default(),
             pending: PendingRequests::default(),
@@ -203,6 +207,7 @@ impl Client {
         if self.is_current(connection_id) {
             self.link.handle_connected(now);
         } else {
+            self.handle_learned_connected(now, connection_id);
             self.handle_secondary_connected(now, connection_id);
         }
     }
@@ -223,12 +228,16 @@ impl Client {
 
     pub fn handle_closed(&mut self, now: Instant, connection_id: ConnectionId, reason: CloseReason) {
         if self.is_current(connection_id) {
+            if self.link.learned_address.is_some() && !self.link.is_writable() {
+                self.discovery.delay_next_attempt(now);
+            }
             self.cancel_relocation();
             self.pending.requeue_in_flight();
             if let Some(denial) = self.link.handle_closed(now, reason) {
                 self.fail_waiting_requests(&denial);
             }
         } else {
+            self.handle_learned_closed(now, connection_id);
             self.handle_secondary_closed(connection_id);
         }
     }
@@ -257,7 +266,8 @@ impl Client {
         }
         self.advance_relocation(now);
         self.coalescer.handle_timeout(now);
-        if !self.pending.is_empty() {
+        self.advance_discovery(now);
+        if self.needs_connection() {
             self.outputs.extend(self.link.start_connection(now));
         }
     }
@@ -302,7 +312,7 @@ impl Client {
 
     /// When to call [`Self::handle_timeout`]; [`Instant::NEVER`] for an idle client.
     pub fn get_deadline(&self) -> Instant {
-        let link_deadline = self.link.get_deadline(!self.pending.is_empty());
+        let link_deadline = self.link.get_deadline(self.needs_connection()).min(self.get_discovery_deadline());
         self.pending
             .get_deadline()
             .min(link_deadline)

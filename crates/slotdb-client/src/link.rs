@@ -1,6 +1,6 @@
 //! The connection that gets the client's requests: which node it goes to, and when it moves to the next.
 //!
-//! Nodes are tried in a cyclic order that is random for each client. A round is one failure on
+//! The given nodes are tried in a cyclic order that is random for each client. A round is one failure on
 //! every node; each round without a served request doubles the timeouts and the backoff.
 
 use std::time::Duration;
@@ -13,11 +13,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::liveness::Liveness;
 use super::{Client, ClientOutput, CloseReason, RefusalReason};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(150);
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_millis(150);
 /// With the silence before the ping, a client leaves a paused leader before its successor's first commit.
 const PING_TIMEOUT: Duration = Duration::from_millis(50);
 /// Timeouts double up to these. A client of one node starts there, as it has no alternative.
-const MAX_CONNECT_TIMEOUT: Duration = CONNECT_TIMEOUT.saturating_mul(16);
+pub(super) const MAX_CONNECT_TIMEOUT: Duration = CONNECT_TIMEOUT.saturating_mul(16);
 pub(super) const MAX_PING_TIMEOUT: Duration = PING_TIMEOUT.saturating_mul(32);
 const MAX_BACKOFF_DOUBLINGS: usize = 4;
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
@@ -37,11 +37,25 @@ pub(super) struct Link {
     state: State,
     /// Whether the open connection has carried [`ClientRequest::Subscribe`].
     is_subscribed: bool,
+    pub discovers_nodes: bool,
+    /// Whether the open connection has carried [`ClientRequest::WatchNodes`].
+    is_watching_nodes: bool,
+    /// `Some` while the open connection leads to a learned node.
+    pub learned_address: Option<String>,
+    pub learned_count: usize,
+    /// Of the given addresses, since one has last succeeded.
+    failed_handshake_count: usize,
     /// Failures since a request was last served.
     failure_count: usize,
     last_failure: Option<String>,
     /// A denial since the last successful handshake.
     denial: Option<RefusalReason>,
+}
+
+#[derive(Clone)]
+pub(super) enum Node {
+    Given(usize),
+    Learned(String),
 }
 
 enum State {
@@ -71,14 +85,29 @@ impl Link {
             newest_connection_id: ConnectionId(0),
             state: State::Closed { backoff_end: Instant::default() },
             is_subscribed: false,
+            discovers_nodes: false,
+            is_watching_nodes: false,
+            learned_address: None,
+            learned_count: 0,
+            failed_handshake_count: 0,
             failure_count: 0,
             last_failure: None,
             denial: None,
         }
     }
 
+    /// Learned nodes count only while one of them is in use.
     pub fn get_node_count(&self) -> usize {
-        self.node_order.len().max(self.known_node_count)
+        let learned_count = self.learned_address.as_ref().map_or(0, |_| self.learned_count);
+        self.node_order.len().max(self.known_node_count) + learned_count
+    }
+
+    pub fn are_given_nodes_unreachable(&self) -> bool {
+        self.failed_handshake_count >= self.node_order.len()
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Open { .. })
     }
 
     /// The connection that is open or being opened.
@@ -113,14 +142,23 @@ impl Link {
     pub fn handle_connected(&mut self, now: Instant) {
         if let State::Connecting { start, .. } = self.state {
             self.state = State::Open { liveness: Box::new(Liveness::new(now - start)), drain_deadline: None };
-            self.denial = None;
+            (self.denial, self.failed_handshake_count) = (None, 0);
         }
+    }
+
+    /// Opens the link with a connection to a learned node.
+    pub fn adopt_connection(&mut self, connection_id: ConnectionId, address: String, handshake_duration: Duration) {
+        self.state = State::Open { liveness: Box::new(Liveness::new(handshake_duration)), drain_deadline: None };
+        (self.connection_id, self.learned_address, self.denial) = (connection_id, Some(address), None);
     }
 
     /// The next subscription or ping for the open connection.
     pub fn poll_control_message(&mut self) -> Option<ClientRequest> {
         if !std::mem::replace(&mut self.is_subscribed, true) {
             return Some(ClientRequest::Subscribe { is_movable: self.get_node_count() > 1 });
+        }
+        if self.discovers_nodes && !std::mem::replace(&mut self.is_watching_nodes, true) {
+            return Some(ClientRequest::WatchNodes);
         }
         self.get_liveness()?.take_queued_ping().then_some(ClientRequest::Ping)
     }
@@ -131,22 +169,36 @@ impl Link {
     }
 
     /// Successive values of `attempt_index` select each address but the current one. A client's only address is
-    /// selected too, since it may be a host name of several nodes.
-    pub fn select_other_node(&self, attempt_index: usize) -> usize {
+    /// selected too, since it may be a host name of several nodes. On a learned node, they also select from `learned`.
+    pub fn select_other_node(&self, attempt_index: usize, learned: &[String]) -> Node {
+        if let Some(current) = &self.learned_address {
+            let others = learned.iter().filter(|address| *address != current).cloned().map(Node::Learned);
+            let mut nodes = others.chain(self.node_order.iter().copied().map(Node::Given)).cycle();
+            let node_count = learned.len() - usize::from(learned.contains(current)) + self.node_order.len();
+            return nodes.nth(attempt_index % node_count).expect("a client has a given node");
+        }
         let offset = 1 + attempt_index % (self.node_order.len() - 1).max(1);
-        self.node_order[(self.cursor + offset) % self.node_order.len()]
+        Node::Given(self.node_order[(self.cursor + offset) % self.node_order.len()])
     }
 
     /// Replaces the open connection by one that has its advice. Returns the replaced one.
     pub fn replace_connection(
         &mut self,
         connection_id: ConnectionId,
-        node_index: usize,
+        node: Node,
         liveness: Box<Liveness>,
     ) -> (ConnectionId, Box<Liveness>) {
         let state = std::mem::replace(&mut self.state, State::Open { liveness, drain_deadline: None });
         let State::Open { liveness, .. } = state else { unreachable!("a relocation ends with its connection") };
-        self.cursor = self.node_order.iter().position(|index| *index == node_index).expect("every node is listed");
+        self.is_watching_nodes = false;
+        match node {
+            Node::Given(node_index) => {
+                self.cursor =
+                    self.node_order.iter().position(|index| *index == node_index).expect("every node is listed");
+                (self.learned_address, self.failed_handshake_count) = (None, 0);
+            }
+            Node::Learned(address) => self.learned_address = Some(address),
+        }
         (std::mem::replace(&mut self.connection_id, connection_id), liveness)
     }
 
@@ -190,11 +242,14 @@ impl Link {
     /// Selects the next node. Returns a denial if a round with one has ended without a handshake.
     pub fn handle_closed(&mut self, now: Instant, reason: CloseReason) -> Option<RefusalReason> {
         let was_drained = matches!(self.state, State::Open { drain_deadline: Some(_), .. });
+        self.failed_handshake_count += usize::from(!self.is_open());
         self.state = State::Closed { backoff_end: now };
         self.cursor = (self.cursor + 1) % self.node_order.len();
-        self.is_subscribed = false;
+        (self.is_subscribed, self.is_watching_nodes) = (false, false);
+        let was_learned = self.learned_address.take().is_some();
         self.last_failure = Some(match reason {
             CloseReason::Failed(message) => message,
+            CloseReason::Denied(denial) if was_learned => denial.to_string(),
             // A seal explains why the other addresses serve another database, and names it.
             CloseReason::Denied(denial) if matches!(self.denial, Some(RefusalReason::Sealed(_))) => denial.to_string(),
             CloseReason::Denied(denial) => self.denial.insert(denial).to_string(),
@@ -213,9 +268,9 @@ impl Link {
         self.denial.take()
     }
 
-    pub fn get_deadline(&self, has_requests: bool) -> Instant {
+    pub fn get_deadline(&self, needs_connection: bool) -> Instant {
         match &self.state {
-            State::Closed { backoff_end } if has_requests => *backoff_end,
+            State::Closed { backoff_end } if needs_connection => *backoff_end,
             State::Closed { .. } => Instant::NEVER,
             State::Connecting { deadline, .. } => *deadline,
             State::Open { liveness, drain_deadline } => {

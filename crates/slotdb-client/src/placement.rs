@@ -12,6 +12,7 @@ use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{Advice, ClientRequest, ClientResponse, INITIAL_CREDIT_LIMIT, Placement};
 
+use super::link::Node;
 use super::liveness::Liveness;
 use super::pending::{PendingRequest, Phase};
 use super::{Client, ClientOutput};
@@ -32,7 +33,7 @@ pub(super) struct Relocation {
 
 enum Secondary {
     Probe {
-        node_index: usize,
+        node: Node,
         started_at: Instant,
         deadline: Instant,
         step: ProbeStep,
@@ -105,9 +106,10 @@ impl Client {
     ) -> bool {
         let is_leaving = self.relocation.is_leaving;
         match (self.relocation.find_secondary(connection_id), response) {
-            (Some(&mut Secondary::Probe { node_index, started_at, .. }), ClientResponse::Advice(advice)) => {
+            (Some(Secondary::Probe { node, started_at, .. }), ClientResponse::Advice(advice)) => {
                 if advice.placement == Placement::Join || (is_leaving && advice.placement == Placement::Stay) {
-                    self.switch_connection(connection_id, node_index, Liveness::new(now - started_at));
+                    let (node, liveness) = (node.clone(), Liveness::new(now - *started_at));
+                    self.switch_connection(connection_id, node, liveness);
                     return true;
                 }
                 self.close_secondary();
@@ -121,7 +123,7 @@ impl Client {
                         self.record_pong(now, silence);
                     }
                     ClientResponse::Advice(Advice { placement: Placement::Leave, .. }) => self.close_secondary(),
-                    ClientResponse::Advice(_) | ClientResponse::CreditLimit(_) => {}
+                    ClientResponse::Advice(_) | ClientResponse::CreditLimit(_) | ClientResponse::Nodes(_) => {}
                     _ => {
                         liveness.end_transfer();
                         return true;
@@ -168,19 +170,22 @@ impl Client {
         }
         let relocation = &mut self.relocation;
         if relocation.secondary.is_none() && relocation.remaining_probe_count > 0 {
-            let (connection_id, node_index) =
-                (self.link.allocate_connection_id(), self.link.select_other_node(relocation.probe_count));
+            let connection_id = self.link.allocate_connection_id();
+            let node = self.link.select_other_node(relocation.probe_count, self.discovery.get_addresses());
             relocation.remaining_probe_count -= 1;
             relocation.probe_count += 1;
             let deadline = now + self.link.get_connect_timeout();
-            let probe = Secondary::Probe { node_index, started_at: now, deadline, step: ProbeStep::Connecting };
+            let probe = Secondary::Probe { node: node.clone(), started_at: now, deadline, step: ProbeStep::Connecting };
             relocation.secondary = Some((connection_id, probe));
-            self.outputs.push_back(ClientOutput::Connect { connection_id, node_index });
+            self.outputs.push_back(match node {
+                Node::Given(node_index) => ClientOutput::Connect { connection_id, node_index },
+                Node::Learned(address) => ClientOutput::ConnectLearned { connection_id, address },
+            });
         }
     }
 
-    fn switch_connection(&mut self, connection_id: ConnectionId, node_index: usize, liveness: Liveness) {
-        let (old_id, liveness) = self.link.replace_connection(connection_id, node_index, Box::new(liveness));
+    fn switch_connection(&mut self, connection_id: ConnectionId, node: Node, liveness: Liveness) {
+        let (old_id, liveness) = self.link.replace_connection(connection_id, node, Box::new(liveness));
         let request_ids = self.pending.find_requests(PendingRequest::is_in_flight);
         self.relocation.secondary = Some((old_id, Secondary::Draining { liveness, request_ids }));
         self.relocation.remaining_probe_count = 0;

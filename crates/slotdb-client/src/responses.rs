@@ -25,10 +25,16 @@ impl Client {
         if !self.is_current(connection_id) && !self.handle_secondary_response(now, connection_id, &response) {
             return;
         }
-        let is_control_message =
-            matches!(response, ClientResponse::Pong | ClientResponse::Advice(_) | ClientResponse::CreditLimit(_));
+        let is_control_message = matches!(
+            response,
+            ClientResponse::Pong
+                | ClientResponse::Advice(_)
+                | ClientResponse::CreditLimit(_)
+                | ClientResponse::Nodes(_)
+        );
         match response {
             ClientResponse::Advice(advice) => self.handle_advice(advice),
+            ClientResponse::Nodes(addresses) => self.handle_node_list(addresses),
             ClientResponse::Stored { intent_id, table_id } => {
                 self.for_each_request(intent_id, |client, request_id| client.handle_stored(request_id, table_id));
             }

@@ -23,6 +23,9 @@ pub struct ConnectArgs {
     /// Use only nodes of this database [default: the one that all addresses serve].
     #[arg(long, env = "SLOTDB_DATABASE_ID", value_name = "ID")]
     pub database_id: Option<DatabaseId>,
+    /// Use only the given addresses, and not the other nodes of their cluster once none of them answers.
+    #[arg(long)]
+    no_discovery: bool,
     /// Use TLS, and trust the certificate authorities in this PEM file.
     #[arg(long, env = "SLOTDB_CA_CERTIFICATE", value_name = "PATH")]
     ca_certificate: Option<PathBuf>,
@@ -75,6 +78,7 @@ impl ConnectArgs {
         let tokens = parse_tokens(&token_text).map_err(|cause| anyhow!("cannot use {token_source}: {cause}"))?;
         let options = ConnectOptions {
             database_id: self.database_id,
+            discover_nodes: !self.no_discovery,
             token: tokens.into_iter().next(),
             ca_certificate_pem: read_file(&self.ca_certificate, "--ca-certificate")?.map(String::into_bytes),
             tls_server_name: self.tls_server_name.clone(),

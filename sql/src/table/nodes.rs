@@ -19,7 +19,7 @@ impl Nodes {
         let database = Database::connect_lazily(addresses, options.clone())?.with_slow_pages();
         let database_id = database.get_status().await?.database_id;
         let database_id = database_id.parse().map_err(|_| slotdb::InvalidInput::new("the database id is malformed"))?;
-        let options = ConnectOptions { database_id: Some(database_id), ..options };
+        let options = ConnectOptions { database_id: Some(database_id), discover_nodes: false, ..options };
         let connect_to_node = |address| Ok(Database::connect_lazily([address], options.clone())?.with_slow_pages());
         Ok(Self {
             database,

@@ -42,6 +42,7 @@ class BaseDatabase:
         ca_certificate: str | os.PathLike[str] | None = None,
         tls_server_name: str | None = None,
         database_id: str | None = None,
+        discover_nodes: bool = True,
         **options: Unpack[Options],
     ) -> None:
         """Creates a client, which connects on its first request.
@@ -49,13 +50,13 @@ class BaseDatabase:
         `addresses` are `host:port` strings, or one string with commas between them.
         `ca_certificate` is the path of a PEM file and enables TLS. `timeout` is in seconds.
         With `database_id`, only nodes of that database are used; otherwise all addresses must serve the same one.
+        With `discover_nodes`, the other nodes of the cluster are used while no given address answers.
         """
         if isinstance(addresses, str):
             addresses = [address.strip() for address in addresses.split(",")]
         pem = None if ca_certificate is None else Path(ca_certificate).read_bytes()
-        self._native = _native.Database(list(addresses), token, pem, tls_server_name, database_id).with_options(
-            **options
-        )
+        native = _native.Database(list(addresses), token, pem, tls_server_name, database_id, discover_nodes)
+        self._native = native.with_options(**options)
 
     def with_options(self, **options: Unpack[Options]) -> Self:
         """Returns a handle with other settings that shares this one's connection and last position."""

@@ -119,7 +119,7 @@ enum Erasure {
 
 /// A node is absent only if it answers no request. One that lacks the store still reports its status.
 async fn wait_for_node(address: &str, options: ConnectOptions, position: Position) -> slotdb::Result<Erasure> {
-    let database = Database::connect_lazily([address], options)?;
+    let database = Database::connect_lazily([address], ConnectOptions { discover_nodes: false, ..options })?;
     let mut result = Ok(());
     loop {
         match database.get_status().await {

@@ -82,7 +82,7 @@ pub async fn show_status(
     connection: &ConnectArgs,
     printer: &mut Printer,
 ) -> anyhow::Result<ExitCode> {
-    let mut options = connection.load_options()?;
+    let mut options = slotdb::ConnectOptions { discover_nodes: false, ..connection.load_options()? };
     if connection.timeout_ms.is_none() {
         options.timeout = DEFAULT_NODE_TIMEOUT;
     }

@@ -230,3 +230,20 @@ async fn tokens_and_certificates_rotate_under_load_without_a_failed_request() {
         assert!(![&old_token, &new_token, &new_peer_token].iter().any(|token| log.contains(*token)));
     }
 }
+
+#[tokio::test]
+async fn client_with_tls_and_a_token_uses_a_learned_node() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    run_init(directory).expect_exit_code(0);
+    let token = add_token(directory, &["shop", "--allow", "orders=write"]);
+    let emulator = Emulator::start(EmulatorConfig::default()).unwrap();
+    let [mut given, learned] = [(); 2].map(|()| start_node(&emulator, directory));
+    run_with_token(&given, directory, "admin", &["create-table", "orders"]).expect_exit_code(0);
+    let database = connect(&[&given], &token, &std::fs::read_to_string(directory.join("ca.pem")).unwrap()).await;
+    wait_until("both nodes have joined", async || database.get_status().await.unwrap().follower_count == 1).await;
+    database.get("orders", "a").await.unwrap();
+    given.stop(Signal::KILL);
+    assert!(database.get("orders", "a").await.unwrap().row.is_none());
+    assert_eq!(database.get_status().await.unwrap().address, learned.addresses);
+}

@@ -151,7 +151,7 @@ fn restore_over_failing_link(is_closed: bool, failure_count: usize) -> Output {
         }
     });
     let arguments = ["restore-table", "rows", "--as", "copy", "--at-position", &position];
-    node.run_client(&[&arguments[..], &["--nodes", &relay_address, "--timeout-ms", "3000"]].concat())
+    node.run_client(&[&arguments[..], &["--no-discovery", "--nodes", &relay_address, "--timeout-ms", "3000"]].concat())
 }
 
 /// Discards everything from the first read that has a part of the row's value.

@@ -1,6 +1,7 @@
 //! Scripted scenarios in which the test plays the driver and the nodes.
 
 mod credits;
+mod discovery;
 mod downloads;
 mod failover;
 mod outcomes;
@@ -25,6 +26,7 @@ struct Scenario {
     connection_id: ConnectionId,
     /// The node of each connection attempt.
     node_indexes: Vec<usize>,
+    learned_attempts: Vec<(ConnectionId, String)>,
     disconnected_ids: Vec<ConnectionId>,
     results: BTreeMap<RequestId, Result<Reply, ClientError>>,
 }
@@ -41,6 +43,7 @@ impl Scenario {
             accepts_connections: true,
             connection_id: ConnectionId(0),
             node_indexes: Vec::new(),
+            learned_attempts: Vec::new(),
             disconnected_ids: Vec::new(),
             results: BTreeMap::new(),
         }
@@ -62,6 +65,9 @@ impl Scenario {
                     if self.accepts_connections {
                         self.client.handle_connected(self.now, connection_id);
                     }
+                }
+                ClientOutput::ConnectLearned { connection_id, address } => {
+                    self.learned_attempts.push((connection_id, address))
                 }
                 ClientOutput::Complete { request_id, result } => {
                     assert!(self.results.insert(request_id, result).is_none(), "a request completed twice");

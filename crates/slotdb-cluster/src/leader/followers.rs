@@ -19,6 +19,8 @@ use crate::{Output, PeerLink};
 const RANK_TOLERANCE_FACTOR: u32 = 4;
 /// Checkpoint duty moves on if it produces nothing for this long, or its node lags by this much.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Bounds the size of a heartbeat.
+const MAX_LISTED_NODES: usize = 16;
 
 struct FollowerLink {
     link: PeerLink,
@@ -204,12 +206,18 @@ impl Followers {
         live_relays.map(create_candidate).collect()
     }
 
+    /// The newest followers are the ones that outlast a replacement of nodes.
+    pub fn list_node_addresses(&self, own_address: &str) -> Vec<String> {
+        let addresses = self.links.iter().rev().map(|follower| &*follower.address);
+        [own_address].into_iter().chain(addresses).take(MAX_LISTED_NODES).map(str::to_owned).collect()
+    }
+
     /// Answers the ping that `link` sent at `ping_sent_at` on its own clock.
     pub fn send_heartbeat(
         &self,
         now: Instant,
-        link: PeerLink,
-        ping_sent_at: Instant,
+        (link, ping_sent_at): (PeerLink, Instant),
+        own_address: &str,
         progress: WriterProgress,
         timeouts: &Timeouts,
         effects: &mut Effects,
@@ -239,6 +247,7 @@ impl Followers {
             longest_delay_age: Some(timeouts.get_longest_delay_age(now)),
             grant: progress.grant,
             faults: progress.faults,
+            node_addresses: self.list_node_addresses(own_address),
         };
         effects.send(link, PeerMessage::Heartbeat(Box::new(heartbeat)));
     }

@@ -240,7 +240,11 @@ impl Leader {
         }
         self.followers.record_ping(now, link, (address, interval), position, replica.state.get_position());
         self.followers.stream_batches(replica, progress, effects);
-        self.followers.send_heartbeat(now, link, sent_at, progress, timeouts, effects);
+        self.followers.send_heartbeat(now, (link, sent_at), &self.config.address, progress, timeouts, effects);
+    }
+
+    pub fn list_node_addresses(&self) -> Vec<String> {
+        self.followers.list_node_addresses(&self.config.address)
     }
 
     /// Takes submissions or a barrier request from a follower, or from this node if `link` is `None`.

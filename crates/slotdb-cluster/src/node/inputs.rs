@@ -40,6 +40,7 @@ impl Node {
             ),
             Input::ClientClosed(connection_id) => {
                 self.advisor.handle_closed(connection_id);
+                self.directory.handle_closed(connection_id);
                 self.reads.handle_closed(connection_id);
                 self.ingress.handle_closed(connection_id);
             }
@@ -85,6 +86,8 @@ impl Node {
             Input::Peer { link, message } => {
                 if let PeerMessage::NotLeader { is_deposed: true, .. } = message {
                     self.seal_wait.record_deposal();
+                } else if let PeerMessage::Heartbeat(heartbeat) = &message {
+                    self.directory.record_list(instant, &heartbeat.node_addresses, &mut self.effects);
                 }
                 self.handle_peer_message(instant, link, message)
             }
@@ -151,6 +154,7 @@ impl Node {
                 unreachable!("the driver answers it")
             }
             ClientRequest::Subscribe { is_movable } => self.advisor.add_subscriber(connection_id, is_movable, effects),
+            ClientRequest::WatchNodes => self.directory.add_watcher(connection_id, effects),
             ClientRequest::Ping => effects.respond(connection_id, ClientResponse::Pong),
         }
     }

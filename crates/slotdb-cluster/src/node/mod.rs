@@ -36,6 +36,7 @@ use crate::node::operation::Operation;
 use crate::node::seal_wait::SealWait;
 use crate::node::versions::PeerVersions;
 use crate::placement::Advisor;
+use crate::placement::directory::Directory;
 use crate::reads::Reads;
 use crate::replica::Replica;
 use crate::{Input, NodeConfig, OlderFormat, Output, ReadView};
@@ -61,6 +62,7 @@ pub struct Node {
     pub(crate) replica: Replica,
     pub(crate) ingress: Ingress,
     advisor: Advisor,
+    directory: Directory,
     pub(crate) reads: Reads,
     pub(crate) clock: LogClock,
     timeouts: Timeouts,
@@ -92,6 +94,7 @@ impl Node {
             replica: Replica::new(now.instant, config.tuning.clone(), checkpoint),
             ingress: Ingress::new(&config),
             advisor: Advisor::default(),
+            directory: Directory::default(),
             reads: Reads::default(),
             timeouts: Timeouts::new(now.instant),
             older_format: None,
@@ -274,6 +277,7 @@ impl Node {
             self.advisor.run_due_work(instant, &view, is_current, self.timeouts.get_put_latency(), effects);
         while let Some(connection_id) = self.advisor.poll_disconnect() {
             effects.push(Output::DisconnectClient(connection_id));
+            self.directory.handle_closed(connection_id);
             self.reads.handle_closed(connection_id);
             self.ingress.handle_closed(connection_id);
         }
@@ -284,6 +288,9 @@ impl Node {
         let messages = std::iter::from_fn(|| self.ingress.poll_forward(instant)).chain(requests);
         match &mut self.role {
             Role::Leader(leader) => {
+                if self.directory.poll_refresh(instant, view.follower_count) {
+                    self.directory.record_list(instant, &leader.list_node_addresses(), effects);
+                }
                 messages.for_each(|message| leader.handle_request(instant, None, message));
                 let context = LeaderContext { now, replica, clock: &mut self.clock, timeouts: &self.timeouts, effects };
                 for (barrier, keys) in leader.run_due_work(context)? {

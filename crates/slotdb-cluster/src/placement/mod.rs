@@ -7,6 +7,7 @@
 //!
 //! No request is refused because of advice. See `journal/placement.md`.
 
+pub(crate) mod directory;
 mod queueing;
 mod shares;
 #[cfg(test)]

@@ -225,6 +225,8 @@ pub struct Heartbeat {
     pub longest_delay_age: Option<Duration>,
     pub grant: CreditGrant,
     pub faults: StoreFaults,
+    /// The leader and its newest followers, for clients. Empty from a leader of release 0.4.0.
+    pub node_addresses: Vec<String>,
 }
 
 /// The leader's failures at the store that its other fields do not show. Each names a `LeaderFault`.

@@ -165,6 +165,7 @@ impl TryFrom<Heartbeat> for super::Heartbeat {
             longest_delay_age: None,
             grant: CreditGrant { resend_token: heartbeat.grant.resend_token % SLOW_FLAG, ..heartbeat.grant },
             faults,
+            node_addresses: Vec::new(),
         })
     }
 }

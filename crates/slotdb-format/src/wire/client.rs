@@ -55,6 +55,8 @@ pub enum ClientRequest {
         timeout_ms: u32,
         submission: Arc<Submission>,
     },
+    /// Asks for `Nodes`, once the node has heard a leader and whenever they change.
+    WatchNodes,
 }
 
 /// A [`ClientRequest`] as a node receives it.
@@ -144,6 +146,8 @@ pub enum ClientResponse {
         request_id: RequestId,
         statistics: Box<NodeStatistics>,
     },
+    /// The addresses that the cluster's nodes advertise. Sent only after `WatchNodes`.
+    Nodes(Vec<String>),
 }
 
 impl ClientResponse {

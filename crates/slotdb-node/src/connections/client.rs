@@ -253,6 +253,7 @@ impl ClientConnection<'_> {
                 self.output.lock().queue_response(&ClientResponse::Statistics { request_id: *request_id, statistics });
                 return Ok(());
             }
+            ClientRequest::WatchNodes => return self.dispatch_request(request, frame_bytes),
             ClientRequest::Subscribe { .. } => {
                 self.is_subscribed = true;
                 return self.dispatch_request(request, frame_bytes);

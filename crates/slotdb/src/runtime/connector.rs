@@ -27,6 +27,8 @@ pub(crate) struct Connector {
     target: Target,
     tls: Option<ClientTls>,
     token: Option<String>,
+    /// See [`ConnectOptions::discover_nodes`].
+    pub(super) discovers_nodes: bool,
     /// See [`ConnectOptions::database_id`].
     pinned_id: Option<DatabaseId>,
     /// `pinned_id`, or else the database that all answering addresses served before the first request was sent.
@@ -77,12 +79,19 @@ impl Connector {
             )));
         }
         let tls = tls.transpose().map_err(|error| InvalidInput(error.to_string()))?;
-        Ok(Self { tls, token: options.token.clone(), ..Self::new(Target::Remote { addresses }, options) })
+        // Behind a tunnel, even an advertised loopback address may belong to another program.
+        let discovers_nodes = options.discover_nodes && (tls.is_some() || options.token.is_none());
+        Ok(Self {
+            tls,
+            discovers_nodes,
+            token: options.token.clone(),
+            ..Self::new(Target::Remote { addresses }, options)
+        })
     }
 
     fn new(target: Target, options: &ConnectOptions) -> Self {
         let database_id = options.database_id.map(Box::new).map_or_else(OnceBox::new, OnceBox::with_value);
-        Self { target, tls: None, token: None, pinned_id: options.database_id, database_id }
+        Self { target, tls: None, token: None, discovers_nodes: false, pinned_id: options.database_id, database_id }
     }
 
     #[cfg(feature = "embedded")]
@@ -147,16 +156,29 @@ impl Connector {
         first_index: usize,
         reactor: &Reactor,
     ) -> HandshakeResult {
-        let expected_id = self.get_database_id();
         #[cfg(feature = "embedded")]
         if matches!(self.target, Target::Embedded { .. }) {
             let reason = "an embedded node does not survive a fork; open the database in the child process";
             let node = self.get_node().ok_or_else(|| NetError::Denied(reason.to_owned()))?;
             return self
-                .send_hello(Connection::from_stream(node.connect_local()), expected_id, CLIENT_PROTOCOL_VERSION)
+                .send_hello(
+                    Connection::from_stream(node.connect_local()),
+                    self.get_database_id(),
+                    CLIENT_PROTOCOL_VERSION,
+                )
                 .await;
         }
-        let address = self.get_address(node_index);
+        self.open_address(self.get_address(node_index), first_index, reactor).await
+    }
+
+    /// Whether an advertised `address` is well-formed, and not one of the given ones.
+    pub(super) fn is_new_address(&self, address: &str) -> bool {
+        is_host_and_port(address) && (0..self.get_node_count()).all(|index| self.get_address(index) != address)
+    }
+
+    /// Checks the certificate and the database of a given or learned `address`.
+    pub(super) async fn open_address(&self, address: &str, first_index: usize, reactor: &Reactor) -> HandshakeResult {
+        let expected_id = self.get_database_id();
         connect_to_any(address, first_index, |stream| self.run_handshake(stream, address, expected_id, reactor)).await
     }
 

@@ -44,7 +44,7 @@ pub(super) struct Driver {
     command_buffer: Vec<Command>,
     /// By request id.
     responders: SequentialMap<(Option<IntentId>, oneshot::Sender<Completion>)>,
-    /// A second one exists while the client moves to another node.
+    /// Several exist while the client moves to another node, or tries learned ones.
     sockets: Vec<Socket>,
     /// By node index, the oldest connection attempt that timed out. It continues beside later attempts, so that
     /// a name lookup or a handshake may take as long as the caller's timeout.
@@ -59,7 +59,9 @@ pub(super) struct Driver {
 
 struct Socket {
     connection_id: ConnectionId,
-    node_index: usize,
+    /// `None` for a learned node.
+    node_index: Option<usize>,
+    address: String,
     state: SocketState,
 }
 
@@ -154,15 +156,16 @@ impl Driver {
     }
 
     fn read_socket(&mut self, socket: &mut Socket, context: &mut Context<'_>, now: Instant) -> Result<bool, NetError> {
-        let Socket { connection_id, node_index, state } = socket;
+        let Socket { connection_id, node_index, state, .. } = socket;
         match state {
             SocketState::Connecting(future) => {
-                let slow_result = self.slow_attempts.get_mut(node_index).and_then(|slow| Pin::new(slow).take_output());
+                let slow_attempt = node_index.and_then(|node_index| self.slow_attempts.get_mut(&node_index));
+                let slow_result = slow_attempt.and_then(|slow| Pin::new(slow).take_output());
                 self.slow_attempts.retain(|_, attempt| !matches!(attempt, MaybeDone::Gone));
                 let result =
                     slow_result.filter(Result::is_ok).map_or_else(|| future.as_mut().poll(context), Poll::Ready);
                 let Poll::Ready(handshake) = result? else { return Ok(false) };
-                self.survey.record_connection(now, *node_index, &handshake);
+                node_index.iter().for_each(|node_index| self.survey.record_connection(now, *node_index, &handshake));
                 let Handshake { connection, database_id, .. } = handshake;
                 let adapter = ClientAdapter::for_version(connection.protocol_version);
                 *state = SocketState::Open { connection, adapter, database_id, is_write_blocked: false };
@@ -176,7 +179,10 @@ impl Driver {
                     Some(adapter) => adapter.decode_response(body),
                     None => decode_client_response(body),
                 };
-                while let Some(response) = connection.reader.decode_buffered_with(decode_body)? {
+                while let Some(mut response) = connection.reader.decode_buffered_with(decode_body)? {
+                    if let ClientResponse::Nodes(addresses) = &mut response {
+                        addresses.retain(|address| self.connector.is_new_address(address));
+                    }
                     self.client.handle_response(now, *connection_id, response);
                 }
                 if connection.reader.has_partial_frame() {
@@ -240,7 +246,7 @@ impl Driver {
     }
 
     fn report_failure(&mut self, now: Instant, socket: &Socket, error: NetError) {
-        let message = format!("{}: {error}", self.connector.get_address(socket.node_index));
+        let message = format!("{}: {error}", socket.address);
         tracing::debug!("lost the connection to {message}");
         let reason = match error {
             NetError::WrongDatabase(_) => CloseReason::Denied(RefusalReason::WrongDatabase(message)),
@@ -284,22 +290,25 @@ impl Driver {
         while let Some(output) = self.client.poll_output() {
             match output {
                 ClientOutput::Connect { connection_id, node_index } => {
-                    let (connector, reactor) = (self.connector.clone(), self.reactor.clone());
-                    let first_index = self.first_address_index;
-                    self.first_address_index = first_index.wrapping_add(1);
-                    let future =
-                        Box::pin(async move { connector.open_connection(node_index, first_index, &reactor).await });
-                    self.sockets.push(Socket { connection_id, node_index, state: SocketState::Connecting(future) });
+                    self.open_socket(
+                        connection_id,
+                        Some(node_index),
+                        self.connector.get_address(node_index).to_owned(),
+                    );
+                    is_connecting = true;
+                }
+                ClientOutput::ConnectLearned { connection_id, address } => {
+                    self.open_socket(connection_id, None, address);
                     is_connecting = true;
                 }
                 ClientOutput::Disconnect(connection_id) => {
-                    for Socket { node_index, state, .. } in
+                    for Socket { node_index, address, state, .. } in
                         self.sockets.extract_if(.., |socket| socket.connection_id == connection_id)
                     {
-                        if let SocketState::Connecting(future) = state {
+                        if let (Some(node_index), SocketState::Connecting(future)) = (node_index, state) {
                             self.slow_attempts.entry(node_index).or_insert_with(|| maybe_done(future));
                         }
-                        tracing::debug!("closed the connection to {}", self.connector.get_address(node_index));
+                        tracing::debug!("closed the connection to {address}");
                     }
                 }
                 ClientOutput::Complete { request_id, result } => {
@@ -314,6 +323,20 @@ impl Driver {
             }
         }
         is_connecting
+    }
+
+    fn open_socket(&mut self, connection_id: ConnectionId, node_index: Option<usize>, address: String) {
+        let (connector, reactor, first_index) =
+            (self.connector.clone(), self.reactor.clone(), self.first_address_index);
+        self.first_address_index = first_index.wrapping_add(1);
+        let learned_address = address.clone();
+        let future = Box::pin(async move {
+            match node_index {
+                Some(node_index) => connector.open_connection(node_index, first_index, &reactor).await,
+                None => connector.open_address(&learned_address, first_index, &reactor).await,
+            }
+        });
+        self.sockets.push(Socket { connection_id, node_index, address, state: SocketState::Connecting(future) });
     }
 
     /// Returns whether the timer has fired.
@@ -343,6 +366,7 @@ fn queue_request(
             Ok(body) if body.len() > MAX_FRAME_BYTES => {
                 Err(NetError::FrameTooLarge { size_bytes: body.len(), limit_bytes: MAX_FRAME_BYTES })
             }
+            Ok(body) if body.is_empty() => Ok(()),
             Ok(body) => {
                 writer.queue_frame_body(&body);
                 Ok(())

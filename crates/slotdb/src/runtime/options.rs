@@ -18,6 +18,9 @@ pub struct ConnectOptions {
     pub ca_certificate_pem: Option<Vec<u8>>,
     /// The name that the certificates must have, if it is not the host of each address.
     pub tls_server_name: Option<String>,
+    /// Whether the client learns the cluster's other nodes, which it uses while no given address answers. On by default.
+    /// A client with a token and without TLS learns none.
+    pub discover_nodes: bool,
     /// The limit for each request, including its resends. The default is 10 seconds.
     pub timeout: Duration,
     /// How inserts become durable.
@@ -32,6 +35,7 @@ impl Default for ConnectOptions {
             token: None,
             ca_certificate_pem: None,
             tls_server_name: None,
+            discover_nodes: true,
             timeout: DEFAULT_TIMEOUT,
             route: Route::default(),
             limits: ClientLimits::default(),

@@ -113,7 +113,8 @@ impl Sessions {
         let origin_time = crate::Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
         let client =
             Client::new(ClientConfig { seed: generate_random(), origin_time, node_count, limits: self.limits })
-                .with_owner(self.connector.get_owner());
+                .with_owner(self.connector.get_owner())
+                .with_discovery(self.connector.discovers_nodes);
         let (sender, receiver) = mpsc::unbounded_channel();
         let (connector, last_position) = (self.connector.clone(), self.last_position.clone());
         spawn_driver(|reactor| Driver::new(client, connector, reactor, last_position, receiver));

@@ -67,7 +67,7 @@ impl Cluster {
     }
 }
 
-async fn start_node(emulator: &Emulator, change_options: impl Fn(&mut NodeOptions)) -> NodeHandle {
+pub async fn start_node(emulator: &Emulator, change_options: impl Fn(&mut NodeOptions)) -> NodeHandle {
     let options = BucketOptions::new("s3://test/database").with_endpoint(emulator.get_endpoint());
     let bucket = Bucket::open(&options.with_credentials("test", "test")).unwrap();
     let mut options = NodeOptions::new(bucket);
@@ -76,8 +76,14 @@ async fn start_node(emulator: &Emulator, change_options: impl Fn(&mut NodeOption
     database.get_node().unwrap().clone()
 }
 
+/// The client uses only `addresses`, which may be proxies.
 pub async fn connect_to(addresses: impl IntoIterator<Item = String>) -> Database {
-    Database::connect_with_options(addresses, ConnectOptions { timeout: TIMEOUT, ..Default::default() }).await.unwrap()
+    Database::connect_with_options(
+        addresses,
+        ConnectOptions { timeout: TIMEOUT, discover_nodes: false, ..Default::default() },
+    )
+    .await
+    .unwrap()
 }
 
 pub fn parse_json(row: &Row) -> serde_json::Value {

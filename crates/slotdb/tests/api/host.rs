@@ -12,7 +12,11 @@ use crate::cluster::{Cluster, TIMEOUT, parse_json};
 use crate::proxy::Proxy;
 
 fn connect_lazily(addresses: impl IntoIterator<Item = String>) -> Database {
-    Database::connect_lazily(addresses, ConnectOptions { timeout: TIMEOUT, ..Default::default() }).unwrap()
+    Database::connect_lazily(
+        addresses,
+        ConnectOptions { timeout: TIMEOUT, discover_nodes: false, ..Default::default() },
+    )
+    .unwrap()
 }
 
 fn wait_for<T>(host: &HostRuntime, future: impl Future<Output = T>) -> T {

@@ -6,6 +6,7 @@ mod closures;
 mod cluster;
 mod conformance;
 mod direct;
+mod discovery;
 mod failover;
 mod hermitage;
 mod host;

@@ -43,8 +43,10 @@ struct Node {
 
 /// With `options.tls`, creates the certificates and tokens in `directory`. Returns what clients connect with.
 pub fn prepare_security(options: &RecordOptions, directory: &Path) -> anyhow::Result<ConnectOptions> {
+    // A client of one node must keep sending to it through its faults.
+    let connect_options = ConnectOptions { discover_nodes: false, ..ConnectOptions::default() };
     if !options.tls {
-        return Ok(ConnectOptions::default());
+        return Ok(connect_options);
     }
     let (path, mut command) = (directory.join(SECURITY_DIRECTORY_NAME), create_command(&options.binary));
     let output = command.args(["security", "init"]).arg(&path).args(["--host", &get_host()]).output()?;
@@ -52,7 +54,7 @@ pub fn prepare_security(options: &RecordOptions, directory: &Path) -> anyhow::Re
     Ok(ConnectOptions {
         token: Some(std::fs::read_to_string(path.join("admin.token"))?.trim().to_owned()),
         ca_certificate_pem: Some(std::fs::read(path.join("ca.pem"))?),
-        ..ConnectOptions::default()
+        ..connect_options
     })
 }
 

@@ -31,7 +31,7 @@ impl Target {
     }
 
     pub async fn open_database(&self, route: Route, timeout: Duration) -> anyhow::Result<Database> {
-        let options = ConnectOptions { route, timeout, ..Default::default() };
+        let options = ConnectOptions { route, timeout, discover_nodes: false, ..Default::default() };
         match self.clone() {
             Self::Nodes { addresses, token, ca_certificate_pem, tls_server_name } => {
                 let options = ConnectOptions { token, ca_certificate_pem, tls_server_name, ..options };

@@ -10,6 +10,7 @@ use slotdb_client::{
 use slotdb_format::ids::{ConnectionId, IntentId, RequestId};
 use slotdb_format::model::{Consistency, Query};
 use slotdb_format::time::Instant;
+use slotdb_format::wire::ClientResponse;
 
 use super::Context;
 use crate::environment::{Host, Packet, SocketId, Timer, get_true_timestamp};
@@ -23,6 +24,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 #[derive(Clone, Debug)]
 pub struct ClientSettings {
     pub node_indexes: Vec<usize>,
+    pub discovers_nodes: bool,
     pub limits: ClientLimits,
     pub timeout: Duration,
     /// The longest time between two new operations.
@@ -34,6 +36,7 @@ impl ClientSettings {
     pub fn new_pinned(node_index: usize) -> Self {
         Self {
             node_indexes: vec![node_index],
+            discovers_nodes: false,
             limits: ClientLimits::default(),
             timeout: DEFAULT_TIMEOUT,
             max_interval_ms: 30,
@@ -74,8 +77,8 @@ impl ClientProcess {
         timer.set_deadline(environment.get_time(), environment);
         Self {
             index,
+            client: Client::new(config).with_discovery(settings.discovers_nodes),
             settings,
-            client: Client::new(config),
             session: Session::default(),
             workload,
             timer,
@@ -124,6 +127,11 @@ impl ClientProcess {
         let now = context.environment.get_time();
         match packet {
             Packet::Accepted => self.client.handle_connected(now, connection_id),
+            Packet::Response(ClientResponse::Nodes(mut addresses)) => {
+                addresses
+                    .retain(|address| self.settings.node_indexes.iter().all(|index| index.to_string() != *address));
+                self.client.handle_response(now, connection_id, ClientResponse::Nodes(addresses));
+            }
             Packet::Response(response) => self.client.handle_response(now, connection_id, response),
             Packet::Closed { .. } => {
                 self.sockets.remove(&connection_id);
@@ -200,6 +208,11 @@ impl ClientProcess {
                     .environment
                     .open_connection(Host::Client(self.index), self.settings.node_indexes[node_index]);
                 self.sockets.insert(connection_id, socket_id);
+            }
+            ClientOutput::ConnectLearned { connection_id, address } => {
+                let node_index = address.parse().expect("an address is a node index");
+                self.sockets
+                    .insert(connection_id, context.environment.open_connection(Host::Client(self.index), node_index));
             }
             ClientOutput::Disconnect(connection_id) => {
                 if let Some(socket_id) = self.sockets.remove(&connection_id) {

@@ -313,6 +313,7 @@ fn draw_client_settings(node_count: usize, random: &mut Random) -> ClientSetting
     let is_pinned = random.draw_bool(0.4);
     ClientSettings {
         node_indexes: if is_pinned { vec![random.draw_index(node_count)] } else { (0..node_count).collect() },
+        discovers_nodes: false,
         limits: ClientLimits {
             max_in_flight_requests: random.choose(&[
                 4,

@@ -8,6 +8,7 @@ mod decoders;
 mod direct_inserts;
 mod direct_model;
 mod direct_takeover;
+mod discovery;
 mod drops;
 mod failover;
 mod goal_model;

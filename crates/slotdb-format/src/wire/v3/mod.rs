@@ -9,7 +9,7 @@
 //! | `CreatePinnedIndex` | A position in the table's name |
 //! | `PurgeCheck` | A listing of no conflicts |
 //! | The `selection` of a scan, the `code` of a denial, the `cluster_version` of a status | Absent |
-//! | `WrittenHeads`, `IsCommitted`, `SplitKeys` | Absent |
+//! | `WrittenHeads`, `IsCommitted`, `SplitKeys`, `WatchNodes` | Absent |
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -140,9 +140,10 @@ impl ClientAdapter {
         (protocol_version == VERSION).then(Self::default)
     }
 
-    /// The error is the response to a request that the node could not decode.
+    /// The error is the response to a request that the node could not decode. An empty body is not sent.
     pub fn encode_request(&mut self, mut request: ClientRequest) -> Result<Vec<u8>, Box<ClientResponse>> {
         match &mut request {
+            ClientRequest::WatchNodes => return Ok(Vec::new()),
             ClientRequest::AbortUnstored { timeout_ms, submission } => {
                 // The first attempt on a connection needs its route to ask for results. If it is refused, it is repeated.
                 let had_requested_results = std::mem::replace(&mut self.has_requested_results, true);
