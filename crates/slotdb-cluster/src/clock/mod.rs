@@ -316,7 +316,12 @@ impl LogClock {
         let (instant, start) = lease.map_or((Instant::NEVER, end), |(reading, renewed_at)| {
             let age_ms = time.get_offset_ms(reading.wall_clock) + record.wall_offset_ms;
             let start = reading.store_time.add_offset_ms(age_ms - age_ms / MAX_DRIFT_DIVISOR);
-            (Instant(renewed_at.0.saturating_add_signed(age_ms.saturating_mul(1000))), start)
+            let instant = Instant(renewed_at.0.saturating_add_signed(age_ms.saturating_mul(1000)));
+            // A candidate of release 0.4.0 takes its reading before `renewed_at`, which is no step of the wall clock.
+            let wall_ms = current.now.wall_clock.get_offset_ms(time) - record.wall_offset_ms;
+            let delay_ms = Some(wall_ms - count_periods(instant, current.now.instant, 1))
+                .filter(|delay_ms| self.unlogged.is_some() && (0..=MAX_CLOCK_SKEW_MS).contains(delay_ms));
+            (instant - Duration::from_millis(delay_ms.unwrap_or(0).cast_unsigned()), start)
         });
         (time > Timestamp(0)).then_some(Estimate { time, record, instant, store_range: TimeRange { start, end } })
     }

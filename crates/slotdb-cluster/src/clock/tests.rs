@@ -211,3 +211,19 @@ fn node_that_joins_a_lag_at_version_4_refuses_all_earlier_times() {
     clock.record_store_sample(now, sample);
     assert!(!is_time_valid(&clock, 40_000));
 }
+
+#[test]
+fn reading_that_a_candidate_took_before_its_lease_gives_the_exact_downtime() {
+    for delay_ms in [0, 150, 320, 1500] {
+        let (mut object, log_time) = (create_lease([0; 3], 0), ORIGIN);
+        let renewed_at = create_now(delay_ms - 5000, 0).instant;
+        let lease = Lease { node_id: NodeId(2), renewed_at, ..Lease::new_without_holder(SlotNumber(0)) };
+        object.bytes = lease.encode(Some(ClockReading {
+            log_time,
+            wall_clock: log_time,
+            store_time: log_time.add_offset_ms(-900),
+        }));
+        let (clock, now) = take_over_at_version_4(object, 0, 5000);
+        assert_eq!(clock.get_time(now.instant), now.wall_clock, "delay_ms is {delay_ms}");
+    }
+}

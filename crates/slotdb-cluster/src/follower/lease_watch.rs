@@ -38,8 +38,8 @@ pub(super) struct LeaseWatch {
     silence: StoreSilence,
     next_read_at: Instant,
     pub is_won: bool,
-    /// This node's clocks at the latest response, for the lease that it may write.
-    pub clock_reading: Option<ClockReading>,
+    /// This node's clocks at the latest response, with its instant, for the lease that it may write.
+    pub clock_reading: Option<(ClockReading, Instant)>,
     /// The last attempt to write the lease may have landed, although no answer has said so.
     is_acquisition_unknown: bool,
 }
@@ -121,7 +121,7 @@ impl LeaseWatch {
         clock: &LogClock,
         cursor: &LogCursor,
     ) -> Duration {
-        (self.request, self.clock_reading) = (None, Some(clock.get_reading(now)));
+        (self.request, self.clock_reading) = (None, Some((clock.get_reading(now), now)));
         let silence = self.silence.record_response(now, &response);
         match (tag, response) {
             (LeaseTag::Acquire, StoreResponse::Done) => self.is_won |= self.is_acquisition_unknown,

@@ -142,7 +142,7 @@ impl Search {
             is_idle: false,
         };
         let condition = self.lease.get_condition().filter(|_| tail.get_end_slot() >= resume_slot)?;
-        Some(lease.to_request(condition, self.lease.clock_reading))
+        Some(lease.to_request(condition, self.lease.clock_reading.map(|(reading, read_at)| reading + (now - read_at))))
     }
 
     pub fn get_lease_resume_slot(&self) -> SlotNumber {
