@@ -31,9 +31,11 @@ pub(crate) struct PeerDelay {
     /// The longest delay that an earlier leader has reported, and when it is forgotten. As a sample it would be renewed
     /// by each takeover.
     inherited: (Duration, Instant),
+    /// What stands for the unknown delay of a peer that was replaced, and when it is forgotten.
+    assumed: (Duration, Instant),
     /// The longest of the estimator's samples and the current period, and when it became that.
     observed: (Duration, Instant),
-    /// Of `observed` and `inherited`.
+    /// Of `observed`, `inherited` and `assumed`.
     longest: Duration,
     /// The end of the latest delay above `MIN_TOLERANCE`.
     delay_ended_at: Option<Instant>,
@@ -46,6 +48,7 @@ impl PeerDelay {
             period_started_at: now,
             period_longest: Duration::ZERO,
             inherited: (Duration::ZERO, now),
+            assumed: (Duration::ZERO, now),
             observed: (Duration::ZERO, now),
             longest: Duration::ZERO,
             delay_ended_at: None,
@@ -59,7 +62,8 @@ impl PeerDelay {
             if self.estimator.get_longest() != self.observed.0 {
                 self.observed = (self.estimator.get_longest(), now);
             }
-            (self.period_started_at, self.longest) = (now, self.observed.0.max(self.get_inherited(now)));
+            self.period_started_at = now;
+            self.update_longest(now);
         }
         let is_repeated = delay > MIN_TOLERANCE && self.record_long_delay(now, delay);
         if delay <= MAX_SINGLE_DELAY || is_repeated {
@@ -67,24 +71,30 @@ impl PeerDelay {
         }
     }
 
-    fn get_inherited(&self, now: Instant) -> Duration {
-        let (delay, expires_at) = self.inherited;
-        if now < expires_at { delay } else { Duration::ZERO }
+    fn update_longest(&mut self, now: Instant) {
+        self.longest = self.observed.0.max(get_unexpired(self.inherited, now)).max(get_unexpired(self.assumed, now));
     }
 
     fn inherit_delay(&mut self, now: Instant, delay: Duration, expires_at: Instant) {
         // A successor reports the same value back to this node.
-        if delay != self.inherited.0 && delay > self.get_inherited(now) {
+        if delay != self.inherited.0 && delay > get_unexpired(self.inherited, now) {
             self.inherited = (delay, expires_at);
-            self.longest = self.longest.max(self.get_inherited(now));
+            self.update_longest(now);
         }
     }
 
     /// The peer was replaced after `delay`, so its whole delay is not known. It counts only if it follows another.
     fn record_timeout(&mut self, now: Instant, delay: Duration) {
         if self.record_long_delay(now, delay) {
-            self.add_to_period(now, self.get_max_sample());
+            self.assumed = (self.get_max_sample(), now + DELAY_RETENTION);
+            self.update_longest(now);
         }
+    }
+
+    /// The peer that was replaced was at most `max_delay` late.
+    fn limit_assumed_delay(&mut self, now: Instant, max_delay: Duration) {
+        self.assumed.0 = self.assumed.0.min(max_delay);
+        self.update_longest(now);
     }
 
     /// Returns whether `delay` began soon after the end of the previous long delay.
@@ -107,6 +117,7 @@ impl PeerDelay {
     fn get_longest_age(&self, now: Instant) -> Duration {
         match self.observed {
             (delay, ended_at) if delay >= self.longest => now - ended_at,
+            _ if self.assumed.0 == self.longest => DELAY_RETENTION.saturating_sub(self.assumed.1 - now),
             _ => DELAY_RETENTION.saturating_sub(self.inherited.1 - now),
         }
     }
@@ -120,6 +131,10 @@ impl PeerDelay {
         let above_longest = (longest + longest.min(MIN_TOLERANCE)).max(MIN_TOLERANCE);
         (above_longest + self.estimator.get_high() * 2).min(MAX_TOLERANCE)
     }
+}
+
+fn get_unexpired((delay, expires_at): (Duration, Instant), now: Instant) -> Duration {
+    if now < expires_at { delay } else { Duration::ZERO }
 }
 
 pub(crate) struct Timeouts {
@@ -195,6 +210,8 @@ impl Timeouts {
     }
 
     pub fn set_reported_delay(&mut self, now: Instant, delay: Duration, age: Option<Duration>) {
+        // Only a successor learns the whole delay of its predecessor.
+        self.delay.limit_assumed_delay(now, delay);
         if age.is_some() || delay != self.reported_delay {
             (self.reported_delay, self.reported_until) =
                 (delay, now + DELAY_RETENTION.saturating_sub(age.unwrap_or_default()));
@@ -215,6 +232,7 @@ impl Timeouts {
     /// A predecessor that pings soon after the takeover was only late.
     pub fn record_ping(&mut self, now: Instant, address: &str) {
         if let Some((_, due_at)) = self.predecessor.take_if(|(predecessor, _)| predecessor == address) {
+            self.delay.limit_assumed_delay(now, now - due_at);
             self.delay.record_delay(now, now - due_at);
         }
     }
@@ -307,6 +325,20 @@ mod tests {
             timeouts.record_ping(Instant(delay_ms * 1000), "predecessor");
             assert_eq!(timeouts.get_longest_delay().as_millis(), expected_ms);
         }
+    }
+
+    #[test]
+    fn real_delay_of_a_predecessor_replaces_the_assumed_one() {
+        let (mut successor, mut follower) = (Timeouts::new(Instant(0)), Timeouts::new(Instant(0)));
+        for timeouts in [&mut successor, &mut follower] {
+            timeouts.record_delay(Instant(1_000_000), Duration::from_millis(200));
+        }
+        successor.record_takeover(Instant(1_350_000), Some(("predecessor".to_owned(), Instant(1_100_000))));
+        follower.record_timeout(Instant(1_350_000), Duration::from_millis(250));
+        assert_eq!([&successor, &follower].map(|timeouts| timeouts.get_longest_delay().as_millis()), [720; 2]);
+        successor.record_ping(Instant(1_400_000), "predecessor");
+        follower.set_reported_delay(Instant(1_410_000), successor.get_longest_delay(), None);
+        assert_eq!([&successor, &follower].map(|timeouts| timeouts.get_longest_delay().as_millis()), [300; 2]);
     }
 
     /// The longest delay 60 s after one of 250 ms, if a process that has followed the leader for `restart_interval_ms`
