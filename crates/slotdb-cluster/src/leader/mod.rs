@@ -582,6 +582,7 @@ impl Leader {
             };
             self.is_lease_idle = is_idle;
             let request = lease.to_request(PutCondition::Overwrite, Some(clock.get_reading(now)));
+            self.store_watch.record_request(now, &request);
             effects.start_store_request(Operation::Lead(LeaderTag::RenewLease), request);
         }
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use slotdb_format::model::{Consistency, KeyRange, Route};
+use slotdb_format::stored::lease::IDLE_RENEWAL_INTERVAL;
 use slotdb_format::wire::NodeRole;
 use slotdb_sim::environment::{Host, StoreFaults};
 use slotdb_sim::process::{ClientSettings, CommandKind, Interruption, Trigger};
@@ -239,6 +240,20 @@ fn leader_that_loses_only_the_store_is_replaced_within_half_a_second() {
         let duration = wait_for_successor(&mut simulation, leader_index, 2);
         assert!(duration <= SECOND / 2, "seed {seed} took {duration:?}");
     }
+}
+
+/// Its only PUTs are those of the lease.
+#[test]
+fn idle_leader_whose_puts_are_lost_is_replaced_before_the_next_write() {
+    let measure_failover = |seed| {
+        let mut simulation = Simulation::new(Scenario::new_healthy(seed, 3));
+        simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+        simulation.run_for(10 * SECOND).unwrap();
+        let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::LosePuts));
+        wait_for_successor(&mut simulation, leader_index, 1)
+    };
+    check_seeds(0..10, measure_failover, |duration| *duration < IDLE_RENEWAL_INTERVAL + SECOND);
 }
 
 #[test]
