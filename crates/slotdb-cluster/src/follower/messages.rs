@@ -112,7 +112,9 @@ impl Follower {
                 if self.search.as_ref().is_none_or(|search| !search.lease.is_acquiring()) {
                     let is_log_writable = self.session.as_ref().is_some_and(|session| session.is_log_writable);
                     let leader_address = self.get_leader_address().filter(|_| is_log_writable);
-                    let leader = leader_address.map(|address| (address.to_owned(), now - self.silence_started_at));
+                    // The receiver takes this for a sign of life, so it includes this node's own stalls.
+                    let silence = now - self.silence_started_at.min(self.last_message_at);
+                    let leader = leader_address.map(|address| (address.to_owned(), silence));
                     let is_deposed = self.search.as_ref().is_some_and(|search| search.activity.was_deposed);
                     effects.send(link, PeerMessage::NotLeader { leader, is_deposed });
                 }

@@ -32,21 +32,19 @@ fn starve_leaders(simulation: &mut Simulation, node_count: usize, max_pause_ms: 
 }
 
 /// `run_slowly` takes 10 s. Its sudden start may cost takeovers, which must then cease while writes go on.
-fn check_stability(node_count: usize, mut run_slowly: impl FnMut(&mut Simulation, &mut Random)) {
-    for seed in 0..SEED_COUNT {
+fn check_stability(node_count: usize, run_slowly: impl Fn(&mut Simulation, &mut Random) + Sync) {
+    let run_seed = |seed| {
         let ((mut simulation, _), random) =
             (start_cluster(Scenario::new_healthy(seed, node_count)), &mut Random::new(seed));
         let [first, second] = [(); 2].map(|()| {
             run_slowly(&mut simulation, random);
             simulation.get_statistics()
         });
-        let epoch_counts = [first.epoch_count, second.epoch_count];
-        assert!(
-            first.epoch_count <= 4 && second.epoch_count == first.epoch_count,
-            "seed {seed}: {epoch_counts:?} epochs"
-        );
-        assert!(second.committed_count - first.committed_count >= 3 * node_count as u64, "seed {seed}");
-    }
+        (first.epoch_count, second.epoch_count, second.committed_count - first.committed_count)
+    };
+    check_seeds(0..SEED_COUNT, run_seed, |&(first_epoch_count, second_epoch_count, committed_count)| {
+        first_epoch_count <= 4 && second_epoch_count == first_epoch_count && committed_count >= 3 * node_count as u64
+    });
 }
 
 #[test]
@@ -164,6 +162,23 @@ fn stalling_node_replaces_a_candidate_without_a_store_within_six_seconds() {
     });
     let durations: Vec<Duration> = durations.collect();
     assert!(durations.iter().all(|duration| *duration < 6 * SECOND), "{durations:?}");
+}
+
+/// The stalling follower discounts its stalls, so it does not notice the failure, and sends no pre-vote.
+#[test]
+fn stalling_follower_does_not_keep_the_lease_from_a_healthy_one() {
+    let measure_failover = |seed| {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
+        let kill = NodeFault::Kill { downtime: 60 * SECOND, closes_sockets: false };
+        simulation.inject_fault(Fault::Node(Target::Leaders, kill));
+        let (start, pause) = (simulation.get_time(), SECOND * 3 / 10);
+        while simulation.list_nodes(NodeRole::Leader).is_empty() && simulation.get_time() - start < 30 * SECOND {
+            simulation.inject_fault(Fault::Node(Target::Node((leader_index + 1) % 3), NodeFault::Pause(pause)));
+            simulation.run_for(pause + STEP).unwrap();
+        }
+        simulation.get_time() - start
+    };
+    check_seeds(0..SEED_COUNT, measure_failover, |duration| *duration < 3 * SECOND);
 }
 
 #[test]
