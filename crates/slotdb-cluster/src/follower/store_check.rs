@@ -31,11 +31,8 @@ const SAMPLE_PROBE_COUNT: usize = 2 * ROUND_PROBE_COUNT;
 const TIMEOUT_COUNT_LIMIT: usize = SAMPLE_PROBE_COUNT / 8;
 /// The share of failures is that of this many latest probes of a kind.
 const HISTORY_LENGTH: usize = 4 * ROUND_PROBE_COUNT;
-/// The highest chance that a leader with the follower's share of failures has failed for the whole test.
-const MAX_FALSE_ALARM_PROBABILITY: f64 = 1e-6;
-/// A share of failures above zero is used only after this many successes. The leader retries many times during a round
-/// that times out, which would multiply the error of a share that comes from one or two successes.
-const MIN_SUCCESS_COUNT: usize = 5;
+/// The highest chance of the test's result if the leader's requests fail only as often as the follower's.
+const MAX_FALSE_ALARM_PROBABILITY: f64 = 1e-5;
 /// The interval after a round with an error doubles for each failed round before it, up to this many times. A sporadic
 /// error then delays the test little, and a failing store gets few requests.
 const MAX_INTERVAL_DOUBLINGS: u32 = 4;
@@ -160,6 +157,18 @@ impl WorkingPeriod {
     }
 }
 
+/// The chance that every success is among the follower's probes, and none among the leader's `retry_count` retries, if
+/// both fail equally often (Fisher's exact test). Unlike a power of the follower's share of `failures`, it allows for
+/// the error of that share. It is zero if no probe has failed.
+fn get_false_alarm_probability(failures: &VecDeque<bool>, retry_count: f64) -> f64 {
+    match failures.iter().filter(|has_failed| **has_failed).count() {
+        0 => 0.0,
+        failure_count => {
+            (failure_count + 1..=failures.len()).map(|count| count as f64 / (count as f64 + retry_count)).product()
+        }
+    }
+}
+
 impl StoreCheck {
     /// Records that the leader still failed at `time`, and returns whether it should have succeeded by then.
     fn record_leader_failure(&mut self, time: Instant, plan: &CheckPlan) -> bool {
@@ -167,14 +176,10 @@ impl StoreCheck {
         let end = period.ended_at.min(time).max(period.counted_until);
         period.retry_count +=
             (end - std::mem::replace(&mut period.counted_until, end)).div_duration_f64(plan.retry_interval);
-        let get_share = |failures: &VecDeque<bool>| {
-            let failure_count = failures.iter().filter(|has_failed| **has_failed).count();
-            let is_known = failure_count == 0 || failures.len() - failure_count >= MIN_SUCCESS_COUNT;
-            if is_known { failure_count as f64 / failures.len() as f64 } else { 1.0 }
-        };
-        let shares = plan.kinds.iter().map(|kind| self.failures.get(kind).map_or(1.0, get_share));
+        let get_probability = |failures| get_false_alarm_probability(failures, period.retry_count);
+        let mut probabilities = plan.kinds.iter().map(|kind| self.failures.get(kind).map_or(1.0, get_probability));
         end - period.started_at >= plan.min_duration
-            && shares.fold(0.0, f64::max).powf(period.retry_count) <= MAX_FALSE_ALARM_PROBABILITY
+            && probabilities.all(|probability| probability <= MAX_FALSE_ALARM_PROBABILITY)
     }
 
     /// Whether one of the last two probes of each kind has succeeded.
@@ -291,5 +296,23 @@ impl StoreChecks {
             check.finish_round(now, tag.fault);
             check.failed_round_count = 0;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_required_retries(failure_count: usize) -> usize {
+        let failures = (0..HISTORY_LENGTH).map(|index| index < failure_count).collect();
+        let is_significant =
+            |count: &usize| get_false_alarm_probability(&failures, *count as f64) <= MAX_FALSE_ALARM_PROBABILITY;
+        (1..).find(is_significant).unwrap()
+    }
+
+    /// A leader of which 95% of the requests fail has 82 failures in a row with a chance of 1.5%.
+    #[test]
+    fn few_successful_probes_require_many_failed_retries() {
+        assert_eq!([0, 6, 27].map(count_required_retries), [1, 10, 270]);
     }
 }

@@ -99,7 +99,7 @@ fn leader_that_cannot_open_checkpoints_is_replaced_and_bounds_its_memory() {
 /// The candidate's last PUTs were slow, and it stores nothing that could lower its estimate.
 #[test]
 fn candidate_whose_reads_fail_after_a_slow_period_is_replaced_among_sporadic_errors() {
-    for seed in 0..10 {
+    let is_replaced = |seed| {
         let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
         simulation.set_put_latency(1000);
         simulation.inject_fault(Fault::Node(Target::Leaders, KILL));
@@ -110,8 +110,9 @@ fn candidate_whose_reads_fail_after_a_slow_period_is_replaced_among_sporadic_err
         simulation.set_put_latency(80);
         simulation.set_store_faults(StoreFaults { transient_error_probability: 0.1, ..StoreFaults::default() });
         simulation.run_for(9 * SECOND).unwrap();
-        assert_eq!(simulation.list_nodes(NodeRole::Leader), [3 - leader_index - candidate_index], "seed {seed}");
-    }
+        simulation.list_nodes(NodeRole::Leader) == [3 - leader_index - candidate_index]
+    };
+    check_seeds(0..10, is_replaced, |is_replaced| *is_replaced);
 }
 
 #[test]
@@ -278,13 +279,14 @@ fn gets_of_tables_that_are_mostly_slow_for_every_node_depose_nobody() {
 
 #[test]
 fn leader_without_the_tables_is_replaced_among_sporadic_stalls() {
-    for seed in 0..10 {
+    let count_epochs = |seed| {
         let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
         delay_table_gets(&mut simulation, Target::AllNodes, 30_000, 20);
         delay_table_gets(&mut simulation, Target::Node(leader_index), 30_000, 100);
         run_with_slow_load(&mut simulation, leader_index, 9000);
-        assert_eq!(simulation.get_statistics().epoch_count, 2, "seed {seed}");
-    }
+        simulation.get_statistics().epoch_count
+    };
+    check_seeds(0..10, count_epochs, |epoch_count| *epoch_count == 2);
 }
 
 #[test]
