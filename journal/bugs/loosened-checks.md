@@ -115,4 +115,4 @@ Still outside the simulation, with tests of their own and no planted bug: a clie
 | Each success of a client restarted its progress timeout, up to twice its length | One timeout again, as in `c140838`. The 2,100 fixed seeds pass. One test created its schema by eight writes with slots 2 s apart, which cannot take under 15 s; its set-up is now two scripts |
 | The two planted bugs of the abort list | `abort_list.rs` catches both. The earlier guess, that the list protects only against an older successor, was wrong: a successor sequences an abort after a listing beside its fences, and the old leader can confirm the insert between that listing and the fences |
 | Unreserved inserts were exempt from the race checks | They may lose only a race of 1 s again, by the rule of `c140838`. Only a test hook makes them, and it now skips an insert whose key is already written, as that release did |
-| Two failover limits hold on their fixed seeds only | Open. See above for the causes |
+| Two failover limits hold on their fixed seeds only | [Their traced causes are fixed](../failover-limits.md). The limit of 3.5 s still cannot hold at a tolerance above 1.4 s |
