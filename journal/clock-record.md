@@ -45,6 +45,8 @@ Each of those could fail while commits continued, and a successor had to guess. 
 - Two wrong machines outvoted the store, and logged a lag of -108 minutes. Their right successor kept that lag, since its wall clock explained the step (1 of 12,000 seeds). Now only the store can.
 - At cluster version 4, a node that started within a lag dated it from the last batch, and accepted the earlier times (6 of 12,000 seeds, in which the simulated node also lacked the lease at its start). It now dates a lag from the last time that it saw to be accurate.
 - A candidate's lease had a reading from before its `renewed_at`. The next start took the difference for a step of the wall clock, and log time was up to 200 ms late with right clocks (2 of 20,000 seeds).
+- The peers' time was the end of its range nearest to the store's, which moves by 125 ms between two votes. With two skewed machines an idle leader logged over two records a second,
+  and the simulation's erasure check, which needs an idle log, failed (1 of 5,000 seeds). It is now the point nearest to the last real time.
 
 The `tester2` tester, a model, then found four more:
 

@@ -75,9 +75,11 @@ pub(super) fn compute_log_time(previous: &Estimate, current: &ClockSample) -> Es
     let (wall_clock, advance) = (current.now.wall_clock, measure_advance(previous, current));
     let store_range = advance.store_range.unwrap_or(current.store_time);
     let store_time = select_store_time(previous.get_store_time().add_offset_ms(advance.elapsed_ms), &advance, current);
-    let real_time = find_real_time(wall_clock, store_time, current.peer_time);
 
     let (mut time, mut lag_ms) = (previous.time.add_offset_ms(advance.elapsed_ms), previous.record.lag_ms);
+    // The range of the peers widens between two votes. Either end of it would make an idle leader log records.
+    let peer_time = current.peer_time.map(|range| range.clamp(time.add_offset_ms(lag_ms)));
+    let real_time = find_real_time(wall_clock, store_time, peer_time);
     if let Some(real_time) = real_time {
         let (min_ms, max_ms) = match previous.record.is_confirmed {
             true => (advance.min_elapsed_ms, advance.max_elapsed_ms),
@@ -155,10 +157,9 @@ fn select_store_time(predicted_time: Timestamp, advance: &Advance, current: &Clo
     }
 }
 
-fn find_real_time(wall_clock: Timestamp, store_time: Timestamp, peer_time: Option<TimeRange>) -> Option<Timestamp> {
+fn find_real_time(wall_clock: Timestamp, store_time: Timestamp, peer_time: Option<Timestamp>) -> Option<Timestamp> {
     match peer_time {
-        Some(peer_time) if peer_time.contains(wall_clock) => Some(wall_clock),
-        Some(peer_time) => Some(get_median([wall_clock, store_time, peer_time.clamp(store_time)])),
+        Some(peer_time) => Some(get_median([wall_clock, store_time, peer_time])),
         None => (wall_clock.get_offset_ms(store_time).abs() <= AGREEMENT_MS).then(|| wall_clock.min(store_time)),
     }
 }

@@ -137,3 +137,18 @@ pub fn wall_clock_that_steps_back_does_not_stop_expiry() {
     let lag_ms = measure_lag_ms(&mut simulation);
     assert!(lag_ms.abs() <= 100, "lag_ms is {lag_ms}");
 }
+
+/// The follower's clock is the median.
+#[test]
+fn constant_skews_of_two_machines_add_no_entries_to_an_idle_log() {
+    let mut simulation = Simulation::new(Scenario::new_healthy(0, 2));
+    simulation.run_scripts(0..2, |_| create_schema()).unwrap();
+    for (target, offset_ms) in [(Target::Leaders, -1800), (Target::Followers, -760)] {
+        simulation.inject_fault(Fault::Node(target, NodeFault::SetWallClockOffset { offset_ms }));
+    }
+    simulation.run_for(100 * SECOND).unwrap();
+    let position = simulation.get_oracle().get_position();
+    simulation.run_for(100 * SECOND).unwrap();
+    let entry_count = simulation.get_oracle().get_position().0 - position.0;
+    assert!(entry_count <= 1, "entry_count is {entry_count}");
+}
