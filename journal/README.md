@@ -1,0 +1,123 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what failed. An entry describes the code at its time.
+`bugs/` has a note for each bug, and [lists those that are open](bugs/open.md).
+
+## The log and its slots
+
+- [When slots start and what they repeat](slot-policy.md)
+- [One slot a millisecond, and one budget](slot-rate.md)
+- [Flat batches and layers that adopt them](flat-batches.md)
+- [How a client gets its verdict](verdicts-from-the-log.md)
+- [Zonal commits](zonal-commits.md)
+- [Reaching, collecting and simulating zonal buckets](zonal-deployment.md)
+- [Segments: the rules and their model](segments.md)
+- [Region mirror: the rules, checked on the real log](region-mirror.md)
+
+## Leadership and failover
+
+- [One election rule](election-rule.md)
+- [Failover](failover.md)
+- [What each part of the failover gains](failover-gains.md)
+- [Failover limits that held on their fixed seeds only](failover-limits.md)
+- [A takeover in one round of PUTs](parallel-takeover.md)
+- [The bytes of a takeover](takeover-bytes.md)
+- [Leaders that are slow, not dead](slow-leaders.md)
+- [Client failover and read-your-writes](client-failover.md)
+- [Placement advice](placement.md)
+
+## Time
+
+- [Log time with one wrong clock, and reads that wait for it](log-time.md)
+- [The evidence about clocks goes into the log](clock-record.md)
+- [Changing a row in a closure without changing its expiry](closure-expiry.md)
+
+## The direct path
+
+- [Routes and folding](folding.md)
+- [When an acknowledged direct insert may lose its key](direct-insert-races.md)
+- [An acknowledged direct insert keeps its row](direct-insert-reservations.md)
+- [Resolving an id that the direct path has acknowledged](resolve-and-direct-path.md)
+
+## Transactions and scheduling
+
+- [Allocation at the leader, and the results of mutations](allocation.md)
+- [Background work: expiry, idempotency keys and index builds](background-work.md)
+- [Costly neighbours beside peak load](costly-neighbours.md)
+- [Credits](credits.md)
+- [Dropping tables: range tombstones and table ids](dropping-tables.md)
+- [Exact numbers in indexes and comparisons](exact-numbers.md)
+- [The pace of an index build](index-build.md)
+- [Ingress](ingress.md)
+- [Scheduling by measured cost](measured-cost.md)
+- [Overload](overload.md)
+- [Range checks while rows expire](range-checks.md)
+- [Range deletion](range-deletion.md)
+- [The cost of one evaluation, load or read](request-costs.md)
+- [The sequencer's own thread, and scheduling by cost](sequencer-thread.md)
+- [Write throughput](sequencer-throughput.md)
+- [Stored verdicts](stored-verdicts.md)
+- [Evaluation on workers](worker-evaluation.md)
+- [Deleting writer records, and a bounded abort list](writer-retirement.md)
+- [The node's driver](driver.md)
+
+## Storage, history and erasure
+
+- [Publishing checkpoints and collecting garbage without clocks](checkpoint-collection.md)
+- [Writing checkpoints and compacting tables](compaction.md)
+- [Erasure: copies of a row outside its table](erasure.md)
+- [Seven days of history](history-archive.md)
+- [The read path](read-path.md)
+- [A restore around one damaged object](restore-around-damage.md)
+- [Positions after a restore](restored-positions.md)
+- [State: memory layers over a checkpoint](state-layers.md)
+- [The engine under the checkpoints](storage-engine.md)
+- [The table format](table-format.md)
+- [Restoring one table](table-restore.md)
+- [One database for each client, and the seal](database-identity.md)
+
+## Object stores
+
+- [Predicting latency on a bucket that nobody has measured](doctor.md)
+- [Staying within a provider's request rates](request-rates.md)
+- [What the code assumes about stores and libraries](storage-assumptions.md)
+- [Failed store requests, erasure and history in the simulation](store-failures.md)
+- [Trusting a store only as far as it is probed](store-probe.md)
+- [Retries of store requests outside the log](store-retries.md)
+
+## Protocols and interfaces
+
+- [The cost of a request in Python and Node.js](bindings.md)
+- [Client protocol 4, and scans that filter on the node](client-protocol-4.md)
+- [Negotiated protocols and a logged cluster version](cluster-version.md)
+- [CSV that keeps its types and evaluates nothing](csv-round-trip.md)
+- [Exact values in the clients](exact-values.md)
+- [Import and the HTTP API](import-and-http.md)
+- [Types and nulls in imported text files](import-types-and-nulls.md)
+- [Naming the cause of slow requests](monitoring.md)
+- [SQL as a separate binary](sql.md)
+- [Watches of several tables, cursors and conditional reads](watches-and-cursors.md)
+- [Clients learn the nodes](node-discovery.md)
+- [An independent check of the clock record](review-of-log-time.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [A benchmark that can offer and check a million writes a second](benchmark-capacity.md)
+- [The benchmark harness and its checker](benchmark-harness.md)
+- [What format 5 costs](cost-of-format-5.md)
+- [What the correctness fixes cost](cost-of-the-fixes.md)
+- [Latency above the storage floor](latency.md)
+- [A node on each of 60 machines](many-nodes.md)
+- [What separate machines showed](multi-machine.md)
+- [The national on-sale as a benchmark](national-benchmark.md)
+- [The limit on separate machines](network-roofline.md)
+- [Tuning the peer](peer-slatedb.md)
+- [Comparison with the previous release](release-comparison.md)
+
+## Testing
+
+- [The S3 emulator](emulator.md)
+- [An independent check of the promises](independent-check.md)
+- [A second reading of the changed tests after 0.4.0](review-of-test-changes-0.5.md)
+- [Simulation and model checking](simulation.md)
