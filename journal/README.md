@@ -98,7 +98,6 @@ One file for each design decision: the problem, the options with their numbers, 
 - [SQL as a separate binary](sql.md)
 - [Watches of several tables, cursors and conditional reads](watches-and-cursors.md)
 - [Clients learn the nodes](node-discovery.md)
-- [An independent check of the clock record](review-of-log-time.md)
 
 ## Measurements
 
@@ -121,3 +120,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [An independent check of the promises](independent-check.md)
 - [A second reading of the changed tests after 0.4.0](review-of-test-changes-0.5.md)
 - [Simulation and model checking](simulation.md)
+- [An independent check of the clock record](review-of-log-time.md)

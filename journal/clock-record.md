@@ -48,7 +48,7 @@ Each of those could fail while commits continued, and a successor had to guess. 
 - The peers' time was the end of its range nearest to the store's, which moves by 125 ms between two votes. With two skewed machines an idle leader logged over two records a second,
   and the simulation's erasure check, which needs an idle log, failed (1 of 5,000 seeds). It is now the point nearest to the last real time.
 
-The `tester2` tester, a model, then found four more:
+A tester, a model, then found four more:
 
 - A write that had reached the scheduler before the claim got the last batch's time if a pause came between the two, and a seat was held twice. Writes now stay with the leader until its sequencer runs.
 - `time-lags` was read once, at the start, on the guess that a follower sees each later lag itself. A paused one does not. It is now read again for such a read and for the raise.
