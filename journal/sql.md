@@ -46,7 +46,7 @@ They cover filters of one table.
 ## A second comparison with PostgreSQL
 
 A tester (a model) ran about 600 written statements and 6,000 random ones with joins, subqueries, groups and windows, on two small tables.
-`sql/tests/test_dialect.py` keeps a case of each difference. The written ones found most; only the random ones found the last three rows.
+`sql/tests/test_dialect.py` keeps a case of each difference. The written ones found most; only the random ones found the rows about `CASE`, the scale of `round` and the join's filter.
 
 | Wrong answer | Now |
 |---|---|
@@ -57,6 +57,8 @@ A tester (a model) ran about 600 written statements and 6,000 random ones with j
 | `NOT IN` under `OR` ignored NULL; correlated aggregates, windows and `OFFSET` gave other rows; `USING` in an outer join returned the NULL side; a subquery's order was dropped | Refused. Correct plans would be a planner of our own |
 | `CASE WHEN free THEN 0 ELSE price END * 3` was computed in integers, because our overflow check trusted the type of the first branch; likewise `UNION` | Types are resolved first |
 | The scale of `round` changed after planning, so a `CASE` around it returned 6e-17 for 6 | Its type is fixed by a cast |
+| Intervals sorted by their months first; `round` of a float, negative array indexes, `::bytea`, `$1` in a replacement, and the epoch of a year differed | PostgreSQL's results |
+| Intervals were grouped by their fields; `power` and `stddev` of exact numbers were floats; `ln(0)` was infinite; a `WITH` query with `random()` ran for each use | Errors |
 | A filter above a join compared `c.id` with itself instead of `b.id` | DataFusion's physical filter pushdown is off; the logical one remains |
 
 A quotient has 20 decimal places, whereas PostgreSQL chooses at least 16 significant digits for each value. An Arrow column has one scale, so the last digits can differ.

@@ -59,6 +59,23 @@ def load_sales(cluster, postgres):
         "extract(epoch FROM day::timestamp - '2026-01-01'::timestamp)",
         "extract(year FROM day::date) / 10",
         "date_part('year', day::date) / 10",
+        "extract(epoch FROM interval '1 year 1 month 2 days')",
+        "extract(epoch FROM interval '-25 months 0.5 seconds')",
+        "round(price::float8)",
+        "round(price::float4)",
+        "power(price::float8, 2) + sqrt(abs(n)) + power(n, 2)",
+        "round(stddev(n::float8) OVER ()::numeric, 6)",
+        "ln(abs(n)) + log(100::float8)",
+        "(ARRAY[1, 2, 3])[-1]",
+        "(ARRAY[1, 2, 3])[id - 5]",
+        "(ARRAY[1, 2, 3])[-2:2]",
+        "(ARRAY[1, 2, 3])[1:-1]",
+        r"'\x00fF'::bytea",
+        r"('\x4' || id % 10)::bytea",
+        r"name::bytea = '\x61'",
+        "regexp_replace(day, '(2)(0)', '$1 $$ ${2}')",
+        r"regexp_replace(day, '(2)(0)', '\2\1\&\10\\1\0\q\', 'g')",
+        r"regexp_replace(day, '(2)', name || '$1\1')",
     ],
 )
 def test_an_expression_has_the_same_value(fetch_rows, postgres, expression):
@@ -165,4 +182,82 @@ def test_a_value_that_would_differ_is_an_error(fetch_rows, query):
 )
 def test_a_form_that_would_be_evaluated_wrongly_is_refused(fetch_rows, query):
     with pytest.raises(errors.FeatureNotSupported):
+        fetch_rows(query)
+
+
+INTERVALS = """(VALUES (1, interval '1 month'), (2, interval '40 days'), (3, interval '1000 hours'),
+               (4, interval '30 days'), (5, interval '1 day'), (6, NULL)) t(id, span)"""
+
+
+@pytest.mark.parametrize("order", ["span, id", "span DESC, id", "span DESC NULLS LAST, id LIMIT 2"])
+def test_intervals_sort_by_length(fetch_rows, postgres, order):
+    query = f"SELECT id FROM {INTERVALS} ORDER BY {order}"
+    assert fetch_rows(query) == postgres.execute(query).fetchall()
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT max(span) FROM t",
+        "SELECT min(span) OVER () FROM t",
+        "SELECT count(DISTINCT span) FROM t",
+        "SELECT count(*) FROM t GROUP BY span",
+        "SELECT DISTINCT span FROM t",
+        "SELECT DISTINCT ON (span) id FROM t",
+        "SELECT span FROM t INTERSECT SELECT interval '24 hours'",
+        "SELECT a.id FROM t a JOIN t b USING (span)",
+        "SELECT rank() OVER (ORDER BY span) FROM t",
+        "SELECT count(*) OVER (PARTITION BY span) FROM t",
+        "SELECT array_agg(id ORDER BY span) FROM t",
+        "SELECT nullif(span, interval '30 days') FROM t",
+        "SELECT CASE span WHEN interval '30 days' THEN 1 END FROM t",
+        "SELECT id FROM t WHERE span IN (SELECT interval '30 days')",
+        "SELECT id FROM t WHERE span > ALL (SELECT interval '35 days')",
+        "SELECT ARRAY[span] = ARRAY[interval '30 days'] FROM t",
+    ],
+)
+def test_an_implicit_comparison_of_intervals_is_refused(fetch_rows, query):
+    with pytest.raises(errors.FeatureNotSupported, match="of intervals"):
+        fetch_rows(f"WITH t AS (SELECT * FROM {INTERVALS}) {query}")
+
+
+@pytest.mark.parametrize(
+    ("expression", "message"),
+    [
+        ("power(price, 2)", "power of an exact number"),
+        ("price ^ 2", "power of an exact number"),
+        ("sqrt(abs(price))", "sqrt of an exact number"),
+        ("exp(price)", "exp of an exact number"),
+        ("ln(abs(price))", "ln of an exact number"),
+        ("log(2, 8)", "log of an exact number"),
+        ("stddev(n)", "stddev of an exact number"),
+        ("stddev_pop(price) OVER ()", "stddev_pop of an exact number"),
+        ("var_samp(price)", "var of an exact number"),
+        ("var_pop(n)", "var_pop of an exact number"),
+        ("round(price::float8, 1)", "round of a float"),
+        (r"name::bytea || '\x41'", "of bytea and text"),
+        ("ln(0)", "logarithm of 0"),
+        ("ln(n)", "logarithm of -7"),
+        ("log(0::float8)", "logarithm of 0"),
+        ("log10(id)", "logarithm of 0"),
+        (r"'a\000'::bytea", "to bytea"),
+        (r"'\x1'::bytea", "to bytea"),
+    ],
+)
+def test_an_error_names_the_function(fetch_rows, expression, message):
+    with pytest.raises(psycopg.DatabaseError, match=message):
+        fetch_rows(f"SELECT {expression} FROM sales")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "WITH r AS (SELECT random() AS x) SELECT a.x = b.x FROM r a, r b",
+        "WITH r AS (SELECT uuid() AS x), s AS (SELECT x FROM r) SELECT x FROM s UNION SELECT x FROM s",
+        "WITH r AS (SELECT random() AS x) SELECT * FROM (WITH s AS (SELECT x FROM r) SELECT a.x FROM s a, s b) u",
+    ],
+)
+def test_a_volatile_with_query_is_used_only_once(fetch_rows, query):
+    assert fetch_rows("WITH r AS (SELECT random() AS x) SELECT x < 1 FROM r") == [(True,)]
+    with pytest.raises(errors.FeatureNotSupported, match="used twice"):
         fetch_rows(query)

@@ -14,6 +14,7 @@ use datafusion::logical_expr::{
     ScalarUDFImpl, Signature, Volatility, cast, lit,
 };
 
+use super::functions::rewrite_call;
 use super::kernels::{Kernel, create_wide_decimal, get_scale};
 use super::macros::{INTEGER_TYPE, Macro, QUOTIENT_SCALE, count_seconds, is_interval};
 use crate::json::ScaledNumber;
@@ -100,6 +101,7 @@ impl FunctionRewrite for ExactOperators {
     }
 
     fn rewrite(&self, mut expression: Expr, schema: &DFSchema, _config: &ConfigOptions) -> Result<Transformed<Expr>> {
+        rewrite_call(&mut expression, schema)?;
         match &mut expression {
             Expr::BinaryExpr(BinaryExpr { op: Operator::Plus | Operator::Minus | Operator::Multiply, .. }) => {
                 return Ok(check_overflow(expression, schema));
@@ -110,6 +112,9 @@ impl FunctionRewrite for ExactOperators {
             // The casts that a statement spells out are macros, so this one is the planner's, as in VALUES.
             Expr::Cast(call) if can_round(&call.expr.get_type(schema)?, call.field.data_type()) => {
                 expression = Kernel::ExactCast.call(vec![(*call.expr).clone()], call.field.data_type().clone());
+            }
+            Expr::Cast(call) if call.field.data_type().is_binary() && call.expr.get_type(schema)?.is_string() => {
+                *call.expr = parse_bytea(std::mem::take(&mut call.expr));
             }
             // The optimizer would merge two lists into a constant, although the result is NULL for NULL.
             Expr::BinaryExpr(BinaryExpr { left, op: Operator::And | Operator::Or, right })
@@ -129,6 +134,13 @@ impl FunctionRewrite for ExactOperators {
             Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => {
                 convert_compared_operands([&mut **left, right], schema)?;
             }
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right })
+                if let types = [left.get_type(schema)?, right.get_type(schema)?]
+                    && types.iter().any(DataType::is_binary)
+                    && types.iter().any(DataType::is_string) =>
+            {
+                return not_impl_err!("|| of bytea and text is not supported; cast the text to bytea");
+            }
             Expr::Between(between) => {
                 convert_compared_operands([&mut *between.expr, &mut between.low, &mut between.high], schema)?;
             }
@@ -143,10 +155,6 @@ impl FunctionRewrite for ExactOperators {
             Expr::ScalarFunction(call)
                 if matches!(call.name(), "coalesce" | "nvl" | "nullif" | "greatest" | "least") =>
             {
-                let is_interval = |argument: &Expr| matches!(argument.get_type(schema), Ok(DataType::Interval(_)));
-                if matches!(call.name(), "greatest" | "least") && call.args.iter().any(is_interval) {
-                    return not_impl_err!("{} of intervals is not supported; use CASE", call.name());
-                }
                 convert_text_operands(&mut call.args, schema)?;
             }
             // The scale of the result changes when the optimizer folds the second argument, but CASE keeps the old one.
@@ -177,7 +185,7 @@ impl FunctionRewrite for ExactOperators {
                     call.fun.name()
                 );
             }
-            _ => return Ok(Transformed::no(expression)),
+            _ => {}
         }
         Ok(Transformed::yes(expression))
     }
@@ -221,10 +229,15 @@ fn convert_compared_operands<'a>(operands: impl IntoIterator<Item = &'a mut Expr
 }
 
 /// `operands` will get one type. If one is a decimal, a text literal becomes its exact number, and other text is an error.
+/// If one is `bytea`, text is decoded.
 pub fn convert_text_operands<'a>(operands: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
     let operands =
         Vec::from_iter(operands.into_iter().filter_map(|operand| Some((operand.get_type(schema).ok()?, operand))));
-    if operands.iter().any(|(data_type, _)| data_type.is_decimal()) {
+    if operands.iter().any(|(data_type, _)| data_type.is_binary()) {
+        for (_, operand) in operands.into_iter().filter(|(data_type, _)| data_type.is_string()) {
+            *operand = parse_bytea(std::mem::take(operand));
+        }
+    } else if operands.iter().any(|(data_type, _)| data_type.is_decimal()) {
         for (_, operand) in operands.into_iter().filter(|(data_type, _)| data_type.is_string()) {
             match operand.as_literal().and_then(ScalarValue::try_as_str) {
                 Some(Some(text)) => *operand = lit(parse_decimal(text)?),
@@ -236,6 +249,10 @@ pub fn convert_text_operands<'a>(operands: impl IntoIterator<Item = &'a mut Expr
         }
     }
     Ok(())
+}
+
+fn parse_bytea(text: Expr) -> Expr {
+    Kernel::ParseBytea.call(vec![cast(text, DataType::Utf8)], DataType::Binary)
 }
 
 /// The narrowest decimal that equals the number in `text`.

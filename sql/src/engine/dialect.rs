@@ -5,13 +5,61 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, DataType, Distinct, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgumentList,
     FunctionArguments, Ident, JoinConstraint, JoinOperator, OrderByKind, Query, Select, SelectItem, SetExpr,
-    SetOperator, SetQuantifier, TableFactor, TableWithJoins, UnaryOperator, Value, VisitorMut, visit_expressions,
+    SetOperator, SetQuantifier, TableFactor, TableWithJoins, UnaryOperator, Value, Visit, VisitorMut,
+    visit_expressions, visit_relations,
 };
 
 use super::macros::Macro;
 
 /// Breaks with the reason for a refusal.
-pub struct DialectRewriter;
+#[derive(Default)]
+pub struct DialectRewriter {
+    /// The `WITH` queries that call a volatile function, directly or through another one.
+    volatile_tables: Vec<String>,
+}
+
+const VOLATILE_FUNCTIONS: [&str; 3] = ["rand", "random", "uuid"];
+
+impl DialectRewriter {
+    /// DataFusion evaluates a `WITH` query for each use, and PostgreSQL once.
+    fn check_volatile_tables(&mut self, query: &Query) -> Outcome {
+        let Some(with) = &query.with else { return ControlFlow::Continue(()) };
+        for table in &with.cte_tables {
+            let name = &table.alias.name.value;
+            let self_reference_count = count_references(&table.query, name);
+            let reads_volatile_table = self.volatile_tables.iter().any(|name| count_references(&table.query, name) > 0);
+            let reason = "a WITH query that calls random or uuid cannot be used twice, or in a recursive query";
+            refuse_if(reads_volatile_table && with.recursive && self_reference_count > 0, reason)?;
+            if reads_volatile_table || has_volatile_call(&table.query) {
+                refuse_if(count_references(query, name) - self_reference_count > 1, reason)?;
+                self.volatile_tables.push(name.clone());
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn has_volatile_call(query: &Query) -> bool {
+    let is_volatile = |call: &Function| {
+        VOLATILE_FUNCTIONS.iter().any(|name| call.name.to_string().trim_matches('"').eq_ignore_ascii_case(name))
+    };
+    let result = visit_expressions(query, |expression| match expression {
+        Expr::Function(call) if is_volatile(call) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    result.is_break()
+}
+
+fn count_references(syntax: &impl Visit, table_name: &str) -> usize {
+    let mut reference_count = 0;
+    let _ = visit_relations(syntax, |relation| {
+        let is_match =
+            matches!(&relation.0[..], [part] if part.as_ident().is_some_and(|name| name.value == table_name));
+        reference_count += usize::from(is_match);
+        ControlFlow::<()>::Continue(())
+    });
+    reference_count
+}
 
 type Outcome = ControlFlow<&'static str>;
 
@@ -21,6 +69,7 @@ impl VisitorMut for DialectRewriter {
     fn pre_visit_query(&mut self, query: &mut Query) -> Outcome {
         query.with.iter().flat_map(|with| &with.cte_tables).try_for_each(|table| check_subquery_order(&table.query))?;
         check_order_aliases(query)?;
+        self.check_volatile_tables(query)?;
         let mut operands = vec![&*query.body];
         while let Some(operand) = operands.pop() {
             if let SetExpr::SetOperation { op, set_quantifier, left, right } = operand {

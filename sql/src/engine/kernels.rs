@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Decimal256Array, StringArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Decimal128Array, Decimal256Array, StringArray};
 use datafusion::arrow::compute::kernels::numeric;
 use datafusion::arrow::compute::{CastOptions, cast_with_options, try_binary};
 use datafusion::arrow::datatypes::{
-    DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, Float64Type, IntervalMonthDayNanoType, i256,
+    DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, Float64Type, Int64Type, IntervalMonthDayNanoType, i256,
 };
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::exec_err;
@@ -33,6 +33,15 @@ pub enum Kernel {
     /// A value that would be rounded is an error.
     ExactCast,
     CountNanoseconds,
+    /// Rounds half to even.
+    RoundFloat,
+    /// Returns its argument. Zero or a negative number is an error.
+    CheckLogarithmArgument,
+    /// Replaces a negative array index, which DataFusion counts from the end, with 0.
+    ClampIndex,
+    /// From the replacement syntax of PostgreSQL's `regexp_replace` to that of the `regex` crate.
+    ConvertReplacement,
+    ParseBytea,
 }
 
 impl Kernel {
@@ -74,6 +83,22 @@ impl ScalarUDFImpl for KernelFunction {
             Kernel::RoundingCast => cast_rounding(&get_array(0)?, &self.return_type)?,
             Kernel::ExactCast => cast_exactly(&get_array(0)?, &self.return_type)?,
             Kernel::CountNanoseconds => count_nanoseconds(&get_array(0)?, &self.return_type),
+            Kernel::RoundFloat => cast_array(&round_floats(&get_array(0)?)?, &self.return_type)?,
+            Kernel::CheckLogarithmArgument => check_logarithm_arguments(get_array(0)?)?,
+            Kernel::ClampIndex => {
+                Arc::new(get_array(0)?.as_primitive::<Int64Type>().unary::<_, Int64Type>(|index| index.max(0)))
+            }
+            Kernel::ConvertReplacement => {
+                let texts = get_array(0)?;
+                Arc::new(StringArray::from_iter(
+                    texts.as_string::<i32>().iter().map(|text| text.map(convert_replacement)),
+                ))
+            }
+            Kernel::ParseBytea => {
+                let texts = get_array(0)?;
+                let values = texts.as_string::<i32>().iter().map(|text| text.map(decode_bytea).transpose());
+                Arc::new(values.collect::<Result<BinaryArray>>()?)
+            }
         }))
     }
 }
@@ -128,7 +153,7 @@ fn cast_rounding(array: &ArrayRef, data_type: &DataType) -> Result<ArrayRef> {
         let floats = cast_array(array, &DataType::Float64)?;
         let floats = floats.as_primitive::<Float64Type>();
         if data_type.is_integer() {
-            Arc::new(floats.unary::<_, Float64Type>(f64::round_ties_even))
+            round_floats(array)?
         } else {
             let fraction_digits =
                 if *source_type == DataType::Float64 { f64::DIGITS } else { f32::DIGITS } as usize - 1;
@@ -156,6 +181,51 @@ fn cast_exactly(array: &ArrayRef, data_type: &DataType) -> Result<ArrayRef> {
         return exec_err!("a value would be rounded to {scale} decimal places; cast it to numeric(precision, scale)");
     }
     Ok(result)
+}
+
+fn round_floats(array: &ArrayRef) -> Result<ArrayRef> {
+    let floats = cast_array(array, &DataType::Float64)?;
+    Ok(Arc::new(floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even)))
+}
+
+fn check_logarithm_arguments(array: ArrayRef) -> Result<ArrayRef> {
+    let floats = cast_array(&array, &DataType::Float64)?;
+    match floats.as_primitive::<Float64Type>().iter().flatten().find(|float| *float <= 0.0) {
+        Some(float) => exec_err!("cannot take the logarithm of {float}; the argument must be greater than zero"),
+        None => Ok(array),
+    }
+}
+
+fn convert_replacement(replacement: &str) -> String {
+    let (mut result, mut characters) = (String::new(), replacement.chars().peekable());
+    while let Some(character) = characters.next() {
+        match character {
+            '$' => result.push_str("$$"),
+            '\\' => match characters.next_if(|next| matches!(next, '1'..='9' | '&' | '\\')) {
+                Some('&') => result.push_str("${0}"),
+                Some(group @ '1'..='9') => result.extend(['$', '{', group, '}']),
+                // DataFusion takes a backslash before a digit for a group. The undefined group expands to nothing.
+                _ => result.push_str("\\${undefined}"),
+            },
+            _ => result.push(character),
+        }
+    }
+    result
+}
+
+fn decode_bytea(text: &str) -> Result<Vec<u8>> {
+    let bytes = match text.strip_prefix("\\x") {
+        Some(digits) => {
+            let parse_digit = |digit: &u8| char::from(*digit).to_digit(16);
+            let parse_pair = |pair: &[u8]| Some((parse_digit(&pair[0])? * 16 + parse_digit(pair.get(1)?)?) as u8);
+            digits.as_bytes().chunks(2).map(parse_pair).collect()
+        }
+        None => (!text.contains('\\')).then(|| text.into()),
+    };
+    match bytes {
+        Some(bytes) => Ok(bytes),
+        None => exec_err!("cannot cast '{text:.60}' to bytea; write \\x and pairs of hex digits, or no backslash"),
+    }
 }
 
 fn count_nanoseconds(intervals: &ArrayRef, data_type: &DataType) -> ArrayRef {

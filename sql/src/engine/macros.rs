@@ -22,6 +22,8 @@ pub const QUOTIENT_SCALE: i8 = 20;
 pub const INTEGER_TYPE: DataType = DataType::Decimal128(20, 0);
 /// The type of text that is cast to `numeric` without a scale.
 const PARSED_TEXT_TYPE: DataType = DataType::Decimal128(38, 10);
+/// In the epoch of an interval, a year has 365.25 days, which is 5.25 more than 12 months of 30 days.
+const EXTRA_SECONDS_PER_YEAR: i128 = 453_600;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Macro {
@@ -147,6 +149,10 @@ fn expand_extraction(part: &str, time: Expr, data_type: &DataType) -> Result<Exp
     let scale_microseconds = |scale| extract("microsecond", 0) * lit(ScalarValue::Decimal128(Some(1), 6, scale));
     Ok(match (part.trim_end_matches('s'), data_type) {
         ("epoch", DataType::Duration(_)) => count_seconds(time),
+        ("epoch", DataType::Interval(_)) => {
+            let extra_seconds = lit(ScalarValue::Decimal128(Some(EXTRA_SECONDS_PER_YEAR), 6, 0));
+            count_seconds(time.clone()) + extract("year", 0) * extra_seconds
+        }
         ("epoch", _) => extract(&part, 6),
         (name, DataType::Duration(_)) if name != "day" => {
             return not_impl_err!("only the epoch and the days of a difference of times can be extracted");

@@ -5,7 +5,9 @@
 
 mod arithmetic;
 mod dialect;
+mod functions;
 mod growing_functions;
+mod intervals;
 mod json_operators;
 mod kernels;
 mod macros;

@@ -43,7 +43,9 @@ pub fn parse_statements(text: &str) -> Result<Vec<ParsedStatement>> {
         if let ControlFlow::Break(error) = syntax.visit(&mut inspector) {
             return Err(error);
         }
-        if !uses_catalog && let ControlFlow::Break(reason) = ast::VisitMut::visit(&mut syntax, &mut DialectRewriter) {
+        if !uses_catalog
+            && let ControlFlow::Break(reason) = ast::VisitMut::visit(&mut syntax, &mut DialectRewriter::default())
+        {
             return Err(ErrorKind::Unsupported.with_message(reason));
         }
         Ok(ParsedStatement { syntax, uses_catalog, unqualified_names: inspector.unqualified_names })

@@ -15,6 +15,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::arithmetic::convert_text_operands;
+use super::intervals::rewrite_interval_keys;
 
 pub fn resolve_types(plan: LogicalPlan) -> Result<LogicalPlan> {
     let (mut changed_columns, mut outer_columns) = (HashSet::new(), HashSet::new());
@@ -38,7 +39,7 @@ pub fn resolve_types(plan: LogicalPlan) -> Result<LogicalPlan> {
         let fields = old_schema.columns().into_iter().zip(old_schema.fields().iter().zip(node.schema().fields()));
         let changed_fields = fields.filter(|(_, (old, new))| old.data_type() != new.data_type());
         changed_columns.extend(changed_fields.map(|(column, _)| column));
-        Ok(Transformed::yes(node))
+        rewrite_interval_keys(node).map(Transformed::yes)
     })?;
     // A reference to the outer query keeps the planner's type.
     match outer_columns.intersection(&changed_columns).next() {
