@@ -10,7 +10,7 @@
 | `duties/history_reads_stay_on_impaired_node` | Nothing watches the reads of history | See `node-without-history-reads-keeps-clients.md` |
 | `duties/compaction_timeout_never_resets` | A new checkpointer reports no success | See `compaction-timeout-stays-doubled.md` |
 | `replicas/restore_by_time_omits_earlier_release_insert` | An insert of 0.3.0 has no time until it is logged | None is possible in `restore`; see `restore-by-time-omits-earlier-release-insert.md` |
-| A lag at cluster version 4 | The period is only in the running nodes' memory | See `../clock-record.md`, "What remains" |
+| A lag at cluster version 4 | The period is only in the running nodes' memory | Store it in `time-lags` first; see `lag-at-version-4-is-forgotten.md` |
 | A pause that a hypervisor hides | No clock of the guest shows it | None is known; see `../clock-record.md` |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
 
