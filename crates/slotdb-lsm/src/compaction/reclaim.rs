@@ -64,9 +64,14 @@ pub(super) fn find_dense_span(
 }
 
 /// The span of the tables of `runs` that are due for a compaction at `head`. `runs` end with the oldest run.
+///
+/// The tables that a purge waits for come first. A step begins at the span's start, so a low key that is rewritten
+/// between the steps would otherwise keep them from reaching those tables.
 pub(super) fn find_aged_span(runs: &[TableRun], head: &TreeHead, config: &TreeConfig) -> Option<KeySpan> {
-    let tables = iter_due_times(runs, head, config).filter(|(due_at, _)| *due_at <= head.time);
-    get_span(tables.map(|(_, info)| info))
+    let find_span = |time: Timestamp| {
+        get_span(iter_due_times(runs, head, config).filter(|(due_at, _)| *due_at <= time).map(|(_, info)| info))
+    };
+    head.erased_time.and_then(|_| find_span(Timestamp(0))).or_else(|| find_span(head.time))
 }
 
 /// The tables that may hold or hide garbage or are of format 1, each with the time at which it is due for a compaction.

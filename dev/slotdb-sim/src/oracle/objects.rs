@@ -75,7 +75,12 @@ impl Oracle {
         if self.get_oldest_position() < position {
             return Some(ObjectName::Slot(self.objects.floor.slot).to_string());
         }
+        // A table of the next generation is derived from the newest checkpoint, which has passed the checks above.
+        // A database that logs clock records may have one at every moment.
+        let newest_number = self.objects.retained_checkpoints.iter().map(|(_, record)| record.number).max();
+        let next_table_prefix = format!("{TABLE_DIRECTORY}/{:020}-", newest_number.unwrap_or_default().next().0);
         let is_garbage = |object: &ListedObject| match parse_slot_number(&object.path) {
+            None if newest_number.is_some() && object.path.starts_with(&next_table_prefix) => false,
             None if let Some(name) = parse_zonal_name(&object.path) => {
                 object.byte_count > FENCE_OBJECT.len() as u64
                     && self.full_log.is_garbage(name, self.objects.floor.slot, &self.log)
