@@ -8,7 +8,10 @@ use slotdb_format::log::StateKey;
 use slotdb_format::time::Timestamp;
 
 use super::summary::{get_weight, has_pending_tombstone};
-use super::{ALL_KEYS, KeySpan, TableRun, TreeConfig, TreeHead, get_next_key, get_span, sum_table_bytes, to_key_ref};
+use super::{
+    ALL_KEYS, KeySpan, TableRun, TreeConfig, TreeHead, get_next_key, get_overlapping, get_span, sum_table_bytes,
+    to_key_ref,
+};
 use crate::table::{TableFormat, TableInfo};
 use crate::{KeyRef, RangeTombstones};
 
@@ -63,15 +66,20 @@ pub(super) fn find_dense_span(
     Some(start..keys.get(indexes.end).map_or(ALL_KEYS.end, |next| get_next_key(next.key)))
 }
 
-/// The span of the tables of `runs` that are due for a compaction at `head`. `runs` end with the oldest run.
+/// A span of the tables of `runs` that are due for a compaction at `head`. `runs` end with the oldest run.
 ///
-/// The tables that a purge waits for come first. A step begins at the span's start, so a low key that is rewritten
-/// between the steps would otherwise keep them from reaching those tables.
+/// A compaction executes only the first step of its span. So the span starts late enough for that step to reach the
+/// table that has been due longest, and lower keys that are rewritten between the steps cannot starve that table.
 pub(super) fn find_aged_span(runs: &[TableRun], head: &TreeHead, config: &TreeConfig) -> Option<KeySpan> {
-    let find_span = |time: Timestamp| {
-        get_span(iter_due_times(runs, head, config).filter(|(due_at, _)| *due_at <= time).map(|(_, info)| info))
-    };
-    head.erased_time.and_then(|_| find_span(Timestamp(0))).or_else(|| find_span(head.time))
+    let mut due_tables: Vec<_> =
+        iter_due_times(runs, head, config).filter(|(due_at, _)| *due_at <= head.time).collect();
+    due_tables.sort_by_key(|(_, info)| &info.first_key);
+    let (oldest_index, (_, oldest)) = due_tables.iter().enumerate().min_by_key(|(_, (due_at, _))| *due_at)?;
+    let start_index = due_tables[..oldest_index].partition_point(|(_, info)| {
+        let span = info.first_key.clone()..get_next_key(&oldest.first_key);
+        sum_table_bytes(runs.iter().flat_map(|run| get_overlapping(run, &span))) >= config.step_bytes
+    });
+    get_span(due_tables[start_index..].iter().map(|(_, info)| *info))
 }
 
 /// The tables that may hold or hide garbage or are of format 1, each with the time at which it is due for a compaction.

@@ -61,8 +61,20 @@ impl Oracle {
         newer_runs.iter().flatten().map(|(_, info)| &info.first_key).min().cloned()
     }
 
-    /// The path of an object that may hold a value which was deleted at or before `position`.
-    pub fn find_unerased_object(&self, position: Position, bucket: &Bucket) -> Option<String> {
+    /// The paths of the tables of the generation after the newest checkpoint, which no checkpoint lists yet.
+    pub fn list_unpublished_tables(&self, bucket: &Bucket) -> BTreeSet<String> {
+        let prefix = format!("{TABLE_DIRECTORY}/{:020}-", self.objects.floor.checkpoint_number.next().0);
+        let paths = bucket.list_objects(TABLE_DIRECTORY, None).into_iter().map(|object| object.path);
+        paths.filter(|path| path.starts_with(&prefix)).collect()
+    }
+
+    /// The path of an object outside `ignored_paths` that may hold a value which was deleted at or before `position`.
+    pub fn find_unerased_object(
+        &self,
+        position: Position,
+        bucket: &Bucket,
+        ignored_paths: &BTreeSet<String>,
+    ) -> Option<String> {
         let mut retained_paths = BTreeSet::new();
         for (path, record) in &self.objects.retained_checkpoints {
             // A removal hides a value in an older run.
@@ -75,12 +87,8 @@ impl Oracle {
         if self.get_oldest_position() < position {
             return Some(ObjectName::Slot(self.objects.floor.slot).to_string());
         }
-        // A table of the next generation is derived from the newest checkpoint, which has passed the checks above.
-        // A database that logs clock records may have one at every moment.
-        let newest_number = self.objects.retained_checkpoints.iter().map(|(_, record)| record.number).max();
-        let next_table_prefix = format!("{TABLE_DIRECTORY}/{:020}-", newest_number.unwrap_or_default().next().0);
         let is_garbage = |object: &ListedObject| match parse_slot_number(&object.path) {
-            None if newest_number.is_some() && object.path.starts_with(&next_table_prefix) => false,
+            None if ignored_paths.contains(&object.path) => false,
             None if let Some(name) = parse_zonal_name(&object.path) => {
                 object.byte_count > FENCE_OBJECT.len() as u64
                     && self.full_log.is_garbage(name, self.objects.floor.slot, &self.log)

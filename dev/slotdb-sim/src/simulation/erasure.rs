@@ -2,7 +2,11 @@
 //!
 //! The documented bound covers the time before a compaction starts and after its last step is published.
 //! The time between its steps is excluded only while each step advances through the key space.
+//!
+//! A database that logs clock records may have a compaction's unpublished table at every poll. So the check notes the
+//! unpublished tables once every other object has passed, and then waits until each is published or deleted.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use slotdb_format::ids::Position;
@@ -44,9 +48,8 @@ impl Simulation {
         let deadline = self.get_time() + ERASURE_TIMEOUT;
         let step_bytes = self.scenario.nodes.iter().map(|node| node.engine.tree.step_bytes).min().unwrap_or(u64::MAX);
         let mut progress = CompactionProgress::default();
-        while let Some(path) =
-            self.context.oracle.find_unerased_object(position, &self.context.environment.store.bucket)
-        {
+        let mut awaited_tables = None;
+        while let Some(path) = self.find_unerased_object(position, &mut awaited_tables) {
             progress.record_poll(self.context.oracle.find_first_unmerged_key(step_bytes));
             let step_duration = POLL_INTERVAL * progress.step_poll_count;
             if self.get_time() >= deadline + step_duration {
@@ -60,6 +63,21 @@ impl Simulation {
         }
         self.context.oracle.statistics.erasure_count += 1;
         Ok(())
+    }
+
+    /// `awaited_tables` gets the unpublished tables at the first call for which every other object passes.
+    /// Only a table that is uploaded after that call may stay unpublished.
+    fn find_unerased_object(
+        &self,
+        position: Position,
+        awaited_tables: &mut Option<BTreeSet<String>>,
+    ) -> Option<String> {
+        let (oracle, bucket) = (&self.context.oracle, &self.context.environment.store.bucket);
+        let unpublished_tables = oracle.list_unpublished_tables(bucket);
+        oracle.find_unerased_object(position, bucket, &unpublished_tables).or_else(|| {
+            let awaited_tables = awaited_tables.get_or_insert_with(|| unpublished_tables.clone());
+            awaited_tables.intersection(&unpublished_tables).next().cloned()
+        })
     }
 }
 

@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
+use slotdb_format::log::Floor;
 use slotdb_format::model::MutationKind;
 use slotdb_format::planted_bugs::PlantedBug;
-use slotdb_sim::environment::{RequestFailure, RequestFault};
+use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_format::time::Timestamp;
+use slotdb_lsm::table::TableName;
+use slotdb_sim::environment::{Command, RequestFailure, RequestFault};
 use slotdb_sim::oracle::{CheckResult, Property};
 use slotdb_sim::process::ClientSettings;
 use slotdb_sim::simulation::{Fault, NodeFault, RunReport, Scenario, Simulation, Target};
@@ -165,6 +169,34 @@ fn ignoring_a_rejected_put_is_caught() {
 fn ending_collection_on_an_idle_database_is_caught() {
     let run_seed = |seed| Ok(run_failures(seed, "DELETE tables", RequestFailure::Error)?.0);
     assert_caught(PlantedBug::StopCollectingWhenIdle, run_seed, Property::Erasure);
+}
+
+/// Erases everything, adds a table of the generation after the newest checkpoint as a crashed writer does, and checks again.
+fn run_with_orphan_table(seed: u64) -> CheckResult<RunReport> {
+    let fault = RequestFault { kind: None, failure: RequestFailure::Error, probability: 0.0 };
+    let mut simulation = Simulation::new(create_scenario(seed, fault));
+    let report = simulation.run_to_end()?;
+    let position = simulation.get_oracle().get_position();
+    simulation.check_erasure(position).expect("the database is erased before it has the orphan");
+
+    let bucket = simulation.get_bucket_mut();
+    let floor = Floor::decode(bucket.get_bytes(&ObjectName::Floor.to_string()).unwrap()).unwrap();
+    let path = TableName { generation: floor.checkpoint_number.next(), id: 1 }.to_string();
+    let put = Command::Put { path: path.clone(), bytes: "deleted value".into(), condition: PutCondition::CreateOnly };
+    bucket.apply_command(put, Timestamp(0));
+    simulation.check_erasure(position)?;
+    assert_eq!(simulation.get_bucket_mut().get_bytes(&path), None, "the erasure check passed although {path} exists");
+    Ok(report)
+}
+
+#[test]
+fn an_orphan_table_of_the_next_generation_is_collected() {
+    run_with_orphan_table(0).unwrap();
+}
+
+#[test]
+fn an_uncollected_orphan_table_of_the_next_generation_is_caught() {
+    assert_caught(PlantedBug::StopCollectingWhenIdle, run_with_orphan_table, Property::Erasure);
 }
 
 #[test]
