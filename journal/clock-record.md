@@ -81,6 +81,5 @@ Of the 11 expected failures in `sim/clocks.rs`, 6 pass with their limits. The ot
 
 ## What remains
 
-- At cluster version 4, the invalid times of a lag that a new leader sees are only in the nodes' memory.
 - A hypervisor that hides a pause from `CLOCK_BOOTTIME` breaks the staleness bound. If it hides the pause from the wall clock too, log time lags by it.
 - The last minute of a 0.3.0 leader whose last slot landed over 2 s late, and 16 s or more of a 0.4.0 leader that stored no reading, become invalid even if their clocks were right. A slow leader leaves the same objects.

@@ -72,7 +72,7 @@ pub enum ObjectName {
     ResumeSlot,
     Floor,
     DirectPath,
-    /// Only release 0.4.0 adds to it, and it counts only at cluster version 4.
+    /// It is written and counts only at cluster version 4.
     TimeLags,
     /// One version of the abort list.
     AbortList(u64),

@@ -72,6 +72,11 @@ struct Advance {
 }
 
 pub(super) fn compute_log_time(previous: &Estimate, current: &ClockSample) -> Estimate {
+    compute_slewed_time(previous, current, MAX_SLEW_MS)
+}
+
+/// Closes at most `max_slew_ms` of a lag.
+pub(super) fn compute_slewed_time(previous: &Estimate, current: &ClockSample, max_slew_ms: i64) -> Estimate {
     let (wall_clock, advance) = (current.now.wall_clock, measure_advance(previous, current));
     let store_range = advance.store_range.unwrap_or(current.store_time);
     let store_time = select_store_time(previous.get_store_time().add_offset_ms(advance.elapsed_ms), &advance, current);
@@ -99,7 +104,7 @@ pub(super) fn compute_log_time(previous: &Estimate, current: &ClockSample) -> Es
     let record = ClockRecord { wall_offset_ms, store_offset_ms, lag_ms, is_confirmed: real_time.is_some() };
     let mut estimate = Estimate { time, record, instant: current.now.instant, store_range };
     if advance.store_range.is_some() && !record.is_ambiguous() {
-        let max_slew_ms = count_periods(previous.instant, current.now.instant, SLEW_DIVISOR).min(MAX_SLEW_MS);
+        let max_slew_ms = count_periods(previous.instant, current.now.instant, SLEW_DIVISOR).min(max_slew_ms);
         let offset_ms = if record.is_confirmed { lag_ms } else { wall_offset_ms };
         let slew_ms = get_median([0, offset_ms, store_offset_ms]).clamp(-max_slew_ms, max_slew_ms);
         estimate.shift_time(slew_ms);

@@ -1,15 +1,16 @@
-//! The clock log of a database at cluster version 4, which cannot log one. Each node keeps it in memory, and the
-//! leader that raises the version logs its own.
+//! The clock log of a database at cluster version 4, which cannot log one. Each node keeps it in memory, a
+//! leader stores its invalid times in `time-lags`, and the leader that raises the version logs its own.
 
 use slotdb_format::ids::NodeId;
-use slotdb_format::legacy::clock::{LegacyClock, convert_reading, convert_time_lags, select_latest_reading};
-use slotdb_format::store::{StoreResponse, StoredObject};
+use slotdb_format::legacy::clock::{LegacyClock, convert_reading, select_latest_reading};
+use slotdb_format::store::{StoreRequest, StoreResponse, StoredObject};
 use slotdb_format::stored::clock_log::{ClockLog, ClockRecord};
 use slotdb_format::stored::lease::{decode_clock_reading, decode_holder};
 use slotdb_format::time::{Instant, Timestamp};
 
-use super::REQUEST_INTERVAL;
 use super::estimate::ClockSample;
+use super::time_lags::TimeLagsObject;
+use crate::node::operation::TimeLagsTag;
 
 pub(super) struct UnloggedClock {
     pub log: ClockLog,
@@ -17,19 +18,20 @@ pub(super) struct UnloggedClock {
     stored: LegacyClock,
     /// The latest log time that this node has seen to be accurate. It does not know when an earlier lag began.
     accurate_until: Timestamp,
-    /// When the latest GET of `time-lags` that has been answered was sent.
-    read_at: Option<Instant>,
-    next_request_at: Instant,
+    /// Another leader may add a lag that this node has not seen, so a read and the raise need it.
+    pub time_lags: TimeLagsObject,
+    /// This node leads, and `time_lags` lacks an invalid time up to the present.
+    pub has_unstored_times: bool,
 }
 
 impl UnloggedClock {
     pub fn new(stored: LegacyClock) -> Self {
         Self {
             log: stored.to_clock_log(),
+            time_lags: TimeLagsObject::new(stored.time_lags.clone()),
+            has_unstored_times: false,
             stored,
             accurate_until: Timestamp(0),
-            read_at: None,
-            next_request_at: Instant(0),
         }
     }
 
@@ -41,28 +43,24 @@ impl UnloggedClock {
         }
     }
 
-    /// A leader of release 0.4.0 may add a lag that this node has not seen, so a read and the raise need `time-lags`.
-    pub fn poll_request(&mut self, now: Instant) -> bool {
-        let is_due = now >= self.next_request_at;
-        if is_due {
-            self.next_request_at = now + REQUEST_INTERVAL;
-        }
-        is_due
+    pub fn handle_time_lags_response(&mut self, tag: TimeLagsTag, response: &StoreResponse) {
+        self.time_lags.handle_response(tag, response);
+        self.log.invalid_times.add_ranges(self.time_lags.get_ranges().to_vec());
     }
 
-    pub fn record_time_lags(&mut self, sent_at: Instant, response: &StoreResponse) {
-        match response {
-            StoreResponse::Found(object) => {
-                self.log.invalid_times.add_ranges(convert_time_lags(object).get_ranges().to_vec())
-            }
-            StoreResponse::NotFound => {}
-            _ => return,
-        }
-        self.read_at = self.read_at.max(Some(sent_at));
+    /// Whether `time-lags` has the times that a write at log time `time` makes invalid.
+    pub fn is_lag_stored(&self, time: Timestamp) -> bool {
+        self.time_lags.covers_log(&ClockLog { invalid_times: Default::default(), ..self.log }, time)
     }
 
-    pub fn has_time_lags_at(&self, instant: Instant) -> bool {
-        self.read_at.is_some_and(|read_at| instant <= read_at + REQUEST_INTERVAL)
+    /// `leader_time` is the log time, if this node sequences writes.
+    pub fn poll_time_lags_write(
+        &mut self,
+        now: Instant,
+        leader_time: Option<Timestamp>,
+    ) -> Option<(TimeLagsTag, StoreRequest)> {
+        self.has_unstored_times = leader_time.is_some_and(|time| !self.time_lags.covers_log(&self.log, time));
+        self.time_lags.poll_write(now, &self.log, leader_time?)
     }
 
     /// Returns the object with the latest reading.

@@ -10,6 +10,7 @@ mod model_tests;
 mod peers;
 #[cfg(test)]
 mod tests;
+mod time_lags;
 mod time_range;
 
 use std::ops::RangeInclusive;
@@ -19,7 +20,7 @@ use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::NodeId;
 use slotdb_format::legacy::clock::LegacyClock;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::store::StoreResponse;
+use slotdb_format::store::{StoreRequest, StoreResponse};
 use slotdb_format::stored::clock_log::{ClockLog, ClockRecord, RECORD_TOLERANCE_MS, ReadTimeError};
 use slotdb_format::stored::lease::{ClockReading, MAX_READING_ERROR_MS, decode_clock_reading, decode_renewed_at};
 use slotdb_format::time::{
@@ -28,11 +29,12 @@ use slotdb_format::time::{
 use slotdb_txn::Catalog;
 use slotdb_txn::scheduler::LeaderClock;
 
-use self::estimate::{ClockSample, Estimate, MAX_WALL_ERROR_MS, compute_log_time};
+use self::estimate::{ClockSample, Estimate, MAX_WALL_ERROR_MS, compute_log_time, compute_slewed_time};
 use self::legacy::UnloggedClock;
 use self::peers::PeerClocks;
 use self::time_range::{TimeRange, count_periods};
 use crate::PeerLink;
+use crate::node::operation::TimeLagsTag;
 use crate::wire::PeerMessage;
 
 /// A sample is current for this long after it has arrived. The highest drift in this time is a quarter of the skew.
@@ -100,7 +102,11 @@ impl LogClock {
     }
 
     /// Whether a write may get the log time of `now`.
-    pub fn is_current(&self, now: Instant) -> bool {
+    pub fn may_sequence(&self, now: Instant) -> bool {
+        self.is_current(now) && self.unlogged.as_ref().is_none_or(|clock| clock.is_lag_stored(self.get_time(now)))
+    }
+
+    fn is_current(&self, now: Instant) -> bool {
         self.sampled_at.is_some_and(|sampled_at| now - sampled_at <= MAX_SAMPLE_AGE)
             || is_planted(PlantedBug::SequenceWithoutClockSample)
     }
@@ -139,18 +145,25 @@ impl LogClock {
         }
     }
 
-    /// Whether this node knows the invalid times that a leader of release 0.4.0 had stored shortly before `instant`.
+    /// Whether this node knows the invalid times that a leader at cluster version 4 had stored shortly before `instant`.
     pub fn has_time_lags_at(&self, instant: Instant) -> bool {
-        self.unlogged.as_ref().is_none_or(|clock| clock.has_time_lags_at(instant))
+        self.unlogged.as_ref().is_none_or(|clock| clock.time_lags.is_read_at(instant))
     }
 
-    /// Whether a GET of `time-lags` may be sent, for a caller that lacks [`Self::has_time_lags_at`].
-    pub fn poll_time_lags_request(&mut self, now: Instant) -> bool {
-        self.unlogged.as_mut().is_some_and(|clock| clock.poll_request(now))
+    /// A GET of `time-lags` if one is due, for a caller that lacks [`Self::has_time_lags_at`].
+    pub fn poll_time_lags_read(&mut self, now: Instant) -> Option<(TimeLagsTag, StoreRequest)> {
+        self.unlogged.as_mut()?.time_lags.poll_read(now)
     }
 
-    pub fn record_time_lags(&mut self, sent_at: Instant, response: &StoreResponse) {
-        self.unlogged.iter_mut().for_each(|clock| clock.record_time_lags(sent_at, response));
+    pub fn poll_time_lags_write(&mut self, now: Instant, is_sequencing: bool) -> Option<(TimeLagsTag, StoreRequest)> {
+        let leader_time = is_sequencing.then(|| self.get_time(now));
+        self.unlogged.as_mut()?.poll_time_lags_write(now, leader_time)
+    }
+
+    pub fn handle_time_lags_response(&mut self, tag: TimeLagsTag, response: &StoreResponse) {
+        if let Some(clock) = &mut self.unlogged {
+            clock.handle_time_lags_response(tag, response);
+        }
     }
 
     /// Call it before every other method that takes the same `now`.
@@ -273,7 +286,10 @@ impl LogClock {
         let mut sample =
             ClockSample { now, store_time, peer_time: self.peers.get_median(now.instant, self.valid_from) };
         let was_accurate = self.estimate.record.is_accurate();
-        self.estimate = compute_log_time(&self.estimate, &sample);
+        self.estimate = match self.unlogged.as_ref().is_some_and(|clock| clock.has_unstored_times) {
+            true => compute_slewed_time(&self.estimate, &sample, 0),
+            false => compute_log_time(&self.estimate, &sample),
+        };
         if std::mem::take(&mut self.is_resume_due) {
             // Two machines with one wrong time server must not outvote the store about a downtime.
             sample.peer_time.take_if(|_| !self.is_anchored);

@@ -165,14 +165,14 @@ fn upgrade_refuses_the_period_without_a_reading_until_the_takeover() {
 fn lag_that_release_0_4_0_stores_after_the_start_is_refused_and_converted() {
     let (mut clock, now) = take_over_at_version_4(create_lease([0; 3], 0), 900, MINUTE_MS);
     assert!(is_time_valid(&clock, 500) && !clock.has_time_lags_at(now.instant));
-    assert_eq!([(); 2].map(|()| clock.poll_time_lags_request(now.instant)), [true, false]);
-    clock.record_time_lags(now.instant, &StoreResponse::Failed);
+    assert_eq!([(); 2].map(|()| clock.poll_time_lags_read(now.instant).is_some()), [true, false]);
+    clock.handle_time_lags_response(TimeLagsTag::Read { sent_at: now.instant }, &StoreResponse::Failed);
     assert!(!clock.has_time_lags_at(now.instant));
     let mut time_lags = slotdb_format::stored::clock_log::InvalidTimes::default();
     time_lags.add_ranges([ORIGIN..=ORIGIN.add_offset_ms(600)]);
     let object =
         StoredObject { bytes: slotdb_format::legacy::clock::encode_time_lags(&time_lags), ..create_lease([0; 3], 0) };
-    clock.record_time_lags(now.instant, &StoreResponse::Found(object));
+    clock.handle_time_lags_response(TimeLagsTag::Read { sent_at: now.instant }, &StoreResponse::Found(object));
     assert!(!is_time_valid(&clock, 500) && clock.has_time_lags_at(now.instant));
     assert!(!clock.has_time_lags_at(now.instant + MAX_SAMPLE_AGE));
 }

@@ -448,7 +448,7 @@ impl Leader {
         self.fold.is_idle = self.is_idle(now);
         self.barriers.idle_probe_interval = self.fold.is_idle.then(|| self.get_idle_probe_interval(effects));
         let epoch = self.get_writer().and_then(ActiveEpoch::from_writer);
-        let is_time_recorded = clock.is_current(now) && clock.is_record_committed();
+        let is_time_recorded = clock.may_sequence(now) && clock.is_record_committed();
         let time = (now, self.log_time.max(clock.get_time(now)), is_time_recorded);
         self.fold.run_due_work(time, epoch, &mut self.scheduler, effects);
         self.barriers.awaited_proof_at = self.fold.reservations.get_awaited_time();
@@ -473,7 +473,7 @@ impl Leader {
         Ok(barriers.unwrap_or_default())
     }
 
-    /// Log time stands still while the clock is not current, unless the log has no time yet.
+    /// Log time stands still while the clock allows no write, unless the log has no time yet.
     fn update_log_time(&mut self, now: Instant, clock: &mut LogClock, replica: &Replica) {
         let head_time = replica.get_cursor().head.time;
         if !self.is_sequencing() {
@@ -481,7 +481,7 @@ impl Leader {
             self.max_estimate = Timestamp(0);
         } else {
             clock.start_sequencing();
-            if clock.is_current(now) || head_time == Timestamp(0) {
+            if clock.may_sequence(now) || head_time == Timestamp(0) {
                 self.max_estimate = self.max_estimate.max(clock.get_time(now));
             }
         }
@@ -526,7 +526,7 @@ impl Leader {
             }
         }
         // A write that waited in the scheduler for the claim would get whichever time the clock allows then.
-        if clock.is_current(now) && self.is_sequencing() {
+        if clock.may_sequence(now) && self.is_sequencing() {
             self.scheduler.release_writes();
         } else {
             let writer = self.get_writer().filter(|writer| writer.is_active());

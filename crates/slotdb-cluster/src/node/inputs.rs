@@ -230,7 +230,7 @@ impl Node {
             (Operation::WriteReserved { request_number }, _) => {
                 self.ingress.handle_reserved_put(request_number, &response)
             }
-            (Operation::ReadTimeLags { sent_at }, _) => self.clock.record_time_lags(sent_at, &response),
+            (Operation::TimeLags(tag), _) => self.clock.handle_time_lags_response(tag, &response),
             (Operation::Retire(tag), _) => {
                 self.ingress.retirements.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }

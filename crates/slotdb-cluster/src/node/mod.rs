@@ -18,7 +18,6 @@ use slotdb_format::ids::SlotNumber;
 use slotdb_format::legacy::clock::LegacyClock;
 use slotdb_format::log::{LogHead, Slot};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::store::{ObjectName, StoreRequest};
 use slotdb_format::time::{Instant, Now};
 use slotdb_log::{LogError, ReaderEvent, WriterEvent};
 use slotdb_txn::Checkpoint;
@@ -234,6 +233,10 @@ impl Node {
         if std::mem::take(&mut self.reads.needs_time_lags) {
             self.request_time_lags(instant);
         }
+        let is_sequencing = matches!(&self.role, Role::Leader(leader) if leader.is_sequencing());
+        if let Some((tag, request)) = self.clock.poll_time_lags_write(instant, is_sequencing) {
+            self.effects.start_store_request(Operation::TimeLags(tag), request);
+        }
         let is_checkpointer = match &self.role {
             Role::Leader(leader) => leader.is_checkpointer(),
             Role::Follower(follower) => follower.is_checkpointer(),
@@ -259,9 +262,8 @@ impl Node {
     }
 
     fn request_time_lags(&mut self, now: Instant) {
-        if self.clock.poll_time_lags_request(now) {
-            let request = StoreRequest::Get(ObjectName::TimeLags);
-            self.effects.start_store_request(Operation::ReadTimeLags { sent_at: now }, request);
+        if let Some((tag, request)) = self.clock.poll_time_lags_read(now) {
+            self.effects.start_store_request(Operation::TimeLags(tag), request);
         }
     }
 

@@ -3,6 +3,7 @@
 use slotdb_format::ids::{IntentId, SlotNumber};
 use slotdb_format::store::InboxName;
 use slotdb_format::stored::abort_list::AbortList;
+use slotdb_format::stored::clock_log::InvalidTimes;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_log::{EpochTag, ReaderTag};
 
@@ -20,9 +21,7 @@ pub(crate) enum Operation {
     },
     LoadForIngress(IntentId),
     LoadWriterRecords,
-    ReadTimeLags {
-        sent_at: Instant,
-    },
+    TimeLags(TimeLagsTag),
     /// A probe of this node's own access to the store.
     CheckAccess {
         kind: ProbeKind,
@@ -32,6 +31,11 @@ pub(crate) enum Operation {
     /// A probe of a follower whose leader has lost the store.
     CheckStore(CheckTag),
     Lead(LeaderTag),
+}
+
+pub(crate) enum TimeLagsTag {
+    Read { sent_at: Instant },
+    Write(InvalidTimes),
 }
 
 #[derive(Clone, Copy)]

@@ -1,5 +1,6 @@
 //! Wrong clocks, expiry and as-of reads. The oracle compares log time and returned rows with true time.
 
+mod closed_lags;
 mod drift;
 mod planted_bugs;
 mod read_times;

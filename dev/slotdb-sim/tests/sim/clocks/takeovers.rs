@@ -1,6 +1,6 @@
 //! What a new leader's log time depends on: a current sample of the store's clock, and the lags of release 0.4.0.
 
-use slotdb_format::cluster_version::ClusterVersion::{self, V4, V5};
+use slotdb_format::cluster_version::ClusterVersion::{V4, V5};
 use slotdb_format::legacy::clock::{TIME_LAGS_PATH, encode_time_lags};
 use slotdb_format::model::{Operation, TableOptions};
 use slotdb_format::stored::clock_log::InvalidTimes;
@@ -73,52 +73,4 @@ fn lag_that_the_previous_release_stores_during_an_upgrade_is_refused() {
         let results = [time, time.add_offset_ms(1)].map(|time| is_time_accepted(&mut simulation, time));
         assert_eq!((results, simulation.get_cluster_version(0)), ([false, true], Some(expected_version)));
     }
-}
-
-/// Log time lags by 6 s and catches up under a leader of the new release at cluster `version`. Then all nodes restart.
-fn check_closed_lag_after_restart(version: ClusterVersion) {
-    let mut scenario = Scenario::new_healthy(0, 3);
-    for node in &mut scenario.nodes {
-        (node.tuning.max_cluster_version, node.retention.default_ms) = (V4, 3_600_000);
-        if version == V4 {
-            node.tuning.version_raise_delay = 3600 * SECOND;
-        }
-    }
-    let mut simulation = Simulation::new(scenario);
-    simulation.run_scripts(0..1, |_| create_schema()).unwrap();
-    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::SetRelease(V5)));
-    kill_all_nodes(&mut simulation, SECOND);
-    simulation.run_for(30 * SECOND).unwrap();
-    assert_eq!(simulation.get_cluster_version(0), Some(version));
-
-    simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -6000 });
-    reboot_all_machines(&mut simulation, 20 * SECOND);
-    simulation.run_for(6 * SECOND).unwrap();
-    simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: 0 });
-    let lagging_time = get_true_timestamp(simulation.get_time());
-    simulation.run_for(3 * SECOND).unwrap();
-    simulation.run_scripts(0..1, |_| vec![create_hold(3_600_000)]).unwrap();
-    assert!(simulation.get_oracle().get_log_time() < lagging_time);
-    // The lag closes at 1%.
-    simulation.run_for(900 * SECOND).unwrap();
-    assert!(!is_time_accepted(&mut simulation, lagging_time), "lagging_time is accepted before the restart");
-
-    let later_time = get_true_timestamp(simulation.get_time());
-    kill_all_nodes(&mut simulation, SECOND);
-    simulation.run_for(6 * SECOND).unwrap();
-    assert_eq!(simulation.get_cluster_version(0), Some(version));
-    assert!(is_time_accepted(&mut simulation, later_time), "later_time is refused");
-    assert!(!is_time_accepted(&mut simulation, lagging_time), "lagging_time selects a write that started 3 s later");
-}
-
-#[test]
-fn lag_at_cluster_version_5_is_refused_after_a_restart() {
-    check_closed_lag_after_restart(V5);
-}
-
-/// The leader can log no clock record, and does not write `time-lags`.
-#[test]
-#[should_panic(expected = "lagging_time selects a write that started 3 s later")]
-fn known_issue_lag_at_cluster_version_4_is_forgotten_by_a_restart() {
-    check_closed_lag_after_restart(V4);
 }
