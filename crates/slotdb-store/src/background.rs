@@ -80,7 +80,7 @@ impl Drop for BackgroundRuntime {
 
 /// At nice level 5 a thread gets about a third of the share of a normal one, so it yields a busy
 /// core but is not starved. Only Linux has a nice level for each thread.
-pub fn lower_thread_priority() {
+fn lower_thread_priority() {
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 5) {
         tracing::debug!(%error, "cannot lower the priority of a background thread");

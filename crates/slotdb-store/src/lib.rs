@@ -15,7 +15,7 @@ mod sizes;
 mod tables;
 mod zonal;
 
-pub use background::{lower_thread_priority, start_checkpointer, start_engine, start_threads};
+pub use background::{start_checkpointer, start_engine, start_threads};
 pub use bucket::retry::RETRY_TIMEOUT;
 pub use bucket::{
     Bucket, BucketError, BucketOptions, Credentials, RequestCounts, RequestOutcome, TimedRequest, parse_bucket_url,

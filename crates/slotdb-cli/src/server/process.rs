@@ -28,11 +28,10 @@ pub fn run_nodes<F: Future<Output = anyhow::Result<(Vec<NodeHandle>, Vec<HttpSer
 ) -> anyhow::Result<()> {
     let core_count = std::thread::available_parallelism().map_or(2, usize::from);
     let thread_count = thread_count.map_or(core_count.min(MAX_DEFAULT_THREADS), usize::from);
-    let client = create_runtime("slotdb-client", thread_count, || ())?;
-    // When cores are short, reads are refused before verdicts are delayed.
-    let read = create_runtime("slotdb-read", thread_count, slotdb_store::lower_thread_priority)?;
-    let commit = create_runtime("slotdb-commit", thread_count.min(MAX_COMMIT_THREADS), || ())?;
-    let background = create_runtime("slotdb-storage", thread_count.min(BACKGROUND_THREADS), || ())?;
+    let client = create_runtime("slotdb-client", thread_count)?;
+    let read = create_runtime("slotdb-read", thread_count)?;
+    let commit = create_runtime("slotdb-commit", thread_count.min(MAX_COMMIT_THREADS))?;
+    let background = create_runtime("slotdb-storage", thread_count.min(BACKGROUND_THREADS))?;
     let runtimes = Runtimes {
         client: client.handle().clone(),
         read: read.handle().clone(),
@@ -85,12 +84,7 @@ fn print_addresses(
     std::thread::Builder::new().spawn(print_lines).map(drop).context("cannot start the thread for standard output")
 }
 
-fn create_runtime(name: &str, thread_count: usize, start_thread: fn()) -> anyhow::Result<Runtime> {
-    let runtime = Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .thread_name(name)
-        .on_thread_start(start_thread)
-        .enable_all()
-        .build();
+fn create_runtime(name: &str, thread_count: usize) -> anyhow::Result<Runtime> {
+    let runtime = Builder::new_multi_thread().worker_threads(thread_count).thread_name(name).enable_all().build();
     runtime.with_context(|| format!("cannot start the {name} threads"))
 }

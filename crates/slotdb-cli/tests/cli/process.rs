@@ -101,6 +101,19 @@ impl Server {
         std::fs::read_dir(format!("/proc/{}/fd", self.process.lock().get_id())).unwrap().count()
     }
 
+    /// The nice level of each thread whose name starts with `name_prefix`.
+    #[cfg(target_os = "linux")]
+    pub fn list_nice_levels(&self, name_prefix: &str) -> Vec<i32> {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.process.lock().get_id())).unwrap();
+        let parse_level = |text: String| {
+            let (name, fields) = text.split_once('(')?.1.rsplit_once(')')?;
+            fields.split_whitespace().nth(16).filter(|_| name.starts_with(name_prefix))?.parse().ok()
+        };
+        threads
+            .filter_map(|thread| parse_level(std::fs::read_to_string(thread.ok()?.path().join("stat")).ok()?))
+            .collect()
+    }
+
     pub fn send_signal(&self, signal: Signal) {
         let mut process = self.process.lock();
         process.send_signal(signal).unwrap();

@@ -92,3 +92,13 @@ fn a_write_during_an_outage_is_unknown_and_can_be_resolved() {
     let expected_exit_code = if verdict["outcome"] == "committed" { 0 } else { 3 };
     server.run_client(&["get", "rows", "a"]).expect_exit_code(expected_exit_code);
 }
+
+/// At a lower priority, two busy programs on four cores delay reads by seconds.
+#[cfg(target_os = "linux")]
+#[test]
+fn read_threads_have_the_priority_of_client_threads() {
+    let directory = tempfile::tempdir().unwrap();
+    let node = Server::start_dev(directory.path());
+    let (read_levels, client_level) = (node.list_nice_levels("slotdb-read"), node.list_nice_levels("slotdb-client")[0]);
+    assert!(!read_levels.is_empty() && read_levels.iter().all(|level| *level == client_level), "{read_levels:?}");
+}
