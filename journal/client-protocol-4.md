@@ -33,7 +33,7 @@ that form, and `FailureReason` is matched exhaustively by users' programs. `Fail
 | The end and hash of each batch in flight; the start is the last that commits | Chosen: `Query::WrittenHeads`, then `Query::IsCommitted` |
 
 A barrier of peer protocol 5 lists those batches. A node or leader of 0.4.0 does not, so the watch then takes a strong snapshot, and prints its start only once writes
-commit. A node that no longer has the batch in memory refuses `IsCommitted`; it used to answer no, which also printed old changes.
+commit. A node that no longer has the batch in memory answers `IsCommitted` from the history. Answering no printed old changes, and refusing ended the watch.
 
 A running watch also exited in a stall that outlasted its timeout, because a leader with a batch in flight is not known to be fresh. Repeating its read while a
 strong read showed no later commit was not enough: a leader whose window of slots is full has no slot to probe, and serves no strong read. The watch now waits while a node

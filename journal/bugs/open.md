@@ -13,7 +13,6 @@
 | A lag at cluster version 4 | The period is only in the running nodes' memory | Store it in `time-lags` first; see `lag-at-version-4-is-forgotten.md` |
 | Simulation seeds 120008041 and 120083721 | The store's clock steps before the first claim; not traced further | See `log-time-a-day-ahead.md` |
 | A pause that a hypervisor hides | No clock of the guest shows it | None is known; see `../clock-record.md` |
-| A watch that starts while its node restarts (1 of 36 beside nodes of 0.4.0; no test) | The node no longer has the batch that was in flight | Confirm that batch from the history |
 | One given address on a paused node: 4.3 s, against 0.6 s with two (no test) | Learned nodes are tried only after every given handshake has failed | Try them beside a late handshake |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
 

@@ -149,6 +149,11 @@ impl<B: HistoryBucket> History<B> {
             return self.read_results(position, idempotency_key.as_deref()).await;
         }
         let point = get_start_point(request)?;
+        if let Query::IsCommitted { head } = *query {
+            let logged = self.replays.read_point(&self.source, point).await.map_err(to_request_error)?.head;
+            let result = QueryResult::IsCommitted(head == logged.into());
+            return Ok(ReadResponse { position: logged.position, time: logged.time, result });
+        }
         let read = |snapshot, scan_range| execute_query(snapshot, scan_range, request);
         match self.read_at(point, |catalog| select_keys(query, catalog), read).await? {
             Some(response) => self.read_rejected_row(request, response).await,
@@ -369,6 +374,7 @@ fn get_start_point(request: &ReadRequest) -> Result<LogPoint, InvalidInput> {
     match (&request.query, request.consistency) {
         (query, _) if let Some(after) = query.get_watch_position() => Ok(LogPoint::Position(after)),
         (Query::Results { position, .. }, _) => Ok(LogPoint::Position(Position(position.0.saturating_sub(1)))),
+        (Query::IsCommitted { head }, _) => Ok(LogPoint::Position(head.position)),
         (_, Consistency::AtPosition(position)) => Ok(LogPoint::Position(position)),
         (_, Consistency::AtTime(time)) => Ok(LogPoint::Time(time)),
         _ => Err(InvalidInput::new("a read of history needs a position or a time")),

@@ -2,10 +2,11 @@
 
 use std::io::{BufRead, BufReader};
 
+use rustix::process::{Pid, Signal, kill_process};
 use slotdb_emulator::{Fault, FaultKind, Operation};
 
 use crate::process::{Output, Server};
-use crate::store::{ISOLATION, LIVE, Store, run_client, wait_until};
+use crate::store::{ISOLATION, LIVE, Store, put_row, run_client, wait_until};
 
 fn get_watch_position(node: &Server) -> u64 {
     let output = node.run_client(&["watch", "t", "--limit", "0"]).expect_exit_code(0);
@@ -122,7 +123,7 @@ fn watch_prints_a_change_at_the_position_of_a_discarded_batch() {
 
 /// Kills `node`, ends the stall and starts a successor at the same address.
 fn replace_node(store: &Store, node: &mut Server) -> Server {
-    node.stop(rustix::process::Signal::KILL);
+    node.stop(Signal::KILL);
     store.emulator.clear_faults();
     Server::start(&mut store.create_command(LIVE, &["bench", "node", "--listen", &node.addresses]))
 }
@@ -142,7 +143,7 @@ fn watch_omits_a_change_that_a_follower_had_read_if_only_a_later_batch_is_discar
     let fault_id = add_fault(FaultKind::ErrorAfterApply);
     let mut put = leader.create_client_command(&["put", "t", "1", "0"]).spawn().unwrap();
     wait_until("the follower has read the row", || follower.run_client(&["get", "t", "1"]).exit_code == Some(0));
-    follower.stop(rustix::process::Signal::KILL);
+    follower.stop(Signal::KILL);
     add_fault(FaultKind::SlowDown);
     store.emulator.remove_fault(fault_id).unwrap();
     put.kill().and_then(|()| put.wait()).unwrap();
@@ -150,4 +151,35 @@ fn watch_omits_a_change_that_a_follower_had_read_if_only_a_later_batch_is_discar
     assert_eq!(get_watch_position(&leader), committed_position + 2, "both batches are in flight");
     let finish_watch = start_watch(&leader, "60000");
     assert_eq!(finish_watch(&store, &replace_node(&store, &mut leader)), 8);
+}
+
+#[test]
+fn watch_finds_its_start_after_its_node_has_restarted_from_a_later_checkpoint() {
+    for is_write_committed in [true, false] {
+        let store = Store::start();
+        let mut node = store.start_node(LIVE, "100");
+        run_client(&node, &["create-table", "t"]);
+        let kind = if is_write_committed { FaultKind::ErrorAfterApply } else { FaultKind::SlowDown };
+        let fault = Fault::new(kind).with_operation(Operation::Put).with_key_substring("/log/");
+        store.emulator.add_fault(fault).unwrap();
+        put_during_stall(&node, "1", "1000");
+        let arguments = ["watch", "t", "--limit", "1", "--json", "--timeout-ms", "60000"];
+        let mut watch = node.create_client_command(&arguments).spawn().unwrap();
+        let mut messages = BufReader::new(watch.stderr.take().unwrap()).lines();
+        assert!(messages.next().unwrap().unwrap().starts_with("watching table t"));
+        kill_process(Pid::from_child(&watch), Signal::STOP).unwrap();
+        node.stop(Signal::KILL);
+        store.emulator.clear_faults();
+        let mut successor = store.start_node(LIVE, "100");
+        put_row(&successor, &["t", "8", "0"]);
+        store.wait_for_checkpoint(&put_row(&successor, &["t", "9", "0"]));
+        assert_eq!(successor.run_client(&["get", "t", "1"]).exit_code == Some(0), is_write_committed);
+        successor.stop(Signal::TERM);
+        let _node = Server::start(&mut store.create_command(LIVE, &["bench", "node", "--listen", &node.addresses]));
+        kill_process(Pid::from_child(&watch), Signal::CONT).unwrap();
+        let output = Output::from(watch.wait_with_output().unwrap());
+        let messages = Vec::from_iter(messages.map(Result::unwrap));
+        assert_eq!(output.exit_code, Some(0), "{messages:?}");
+        assert_eq!(output.parse_lines()[0]["changes"][0]["key"][0], 8, "{messages:?}");
+    }
 }

@@ -283,7 +283,7 @@ fn plan_commit_check(head: WrittenHead, replica: &Replica) -> Plan {
         None => (replica.get_cursor().head.position, replica.get_cursor().head.hash),
     };
     if position > head.position {
-        return Plan::Reject(InvalidInput(format!("the node no longer has the batch at position {}", head.position)));
+        return Plan::ReadHistory;
     }
     Plan::Respond(QueryResult::IsCommitted(head == WrittenHead { position, hash: hash.0 }))
 }

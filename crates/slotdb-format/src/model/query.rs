@@ -124,7 +124,7 @@ pub enum Query {
     /// only if the leader has release 0.4.0, which does not list them. No snapshot answers it.
     WrittenHeads,
     /// Whether the log has committed `head`. A successor may have given its positions to other entries.
-    /// Invalid once the batch at its position has left the node's memory. No snapshot answers it.
+    /// No snapshot answers it.
     IsCommitted {
         head: WrittenHead,
     },
