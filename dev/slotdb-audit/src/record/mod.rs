@@ -6,6 +6,7 @@ mod archive;
 mod backups;
 mod client;
 mod cluster;
+mod discovery;
 mod drafts;
 mod embedded;
 mod external;
@@ -267,6 +268,11 @@ async fn run_load(
         clients.push(inserter);
     }
     clients.push(schema_client);
+    for (address, index) in addresses.iter().zip(1..) {
+        let client = discovery::connect_client(recorder, address)?;
+        tasks.spawn(workload::run_writer(client.clone(), StdRng::seed_from_u64(!options.seed ^ index), stop.clone()));
+        clients.push(client);
+    }
     let purge_client = Client::connect(recorder, addresses.clone(), Duration::from_secs(5))?;
     let purge = options.purge.then(|| tokio::spawn(purge::start_purge(purge_client, create_rng(), duration / 2)));
     let stop_retiring = stop.child_token();
@@ -311,6 +317,9 @@ async fn run_load(
         if let Err(error) = decide_probe(&client, &format!("probe-{address}")).await {
             recorder.add_failure(format!("node {address} decides no write after all faults ended: {error}"));
         }
+    }
+    if let Err(error) = discovery::check_retired_address(cluster, &node_clients, options.seed).await {
+        recorder.add_failure(format!("{error:#}"));
     }
     cluster.kill_nodes();
     stop.cancel();
