@@ -67,6 +67,9 @@ At the true share, that chance is 1.5%. Fisher's exact test allows for the error
 10^-6 was too slow for seed 0 of `candidate_whose_reads_fail_after_a_slow_period...`. The nominal chance is now ten times higher, but it is the real one, and the follower waits longer in both rows.
 That has a cost: of 300 seeds, that test fails on 5 instead of 4, and `leader_without_the_tables_is_replaced_among_sporadic_stalls` on 1 instead of 0.
 
+A second reader, a model, compared the two rules for every history of up to 32 probes that the old one accepted. The new rule needs at least 13% more failed retries in each.
+It also accepts histories with under five successes, but one success in 8 probes then needs 800,000 retries, and four need 108. So the change adds a chance of a false alarm only there, of at most 10^-5.
+
 ## What remains
 
 The stall test's rate fell too little to be significant. Its seeds 0 to 1,299 include the two that were fixed and ran with the exact test at 10^-6; the three failures are among 1,000 new ones.

@@ -114,6 +114,12 @@ impl ClientProcess {
         steps.next().map(|step| &step.request)
     }
 
+    /// How many times the unfinished requests fill `max_in_flight_requests`, beyond the ones that may be in flight.
+    pub fn count_queued_rounds(&self) -> usize {
+        (self.pending.len() + self.scheduled_steps.len()).saturating_sub(1)
+            / self.settings.limits.max_in_flight_requests
+    }
+
     pub fn schedule_step(&mut self, step: Step, delay: Duration, context: &mut Context) {
         let start_time = context.environment.get_time() + delay;
         self.scheduled_steps.push((start_time, step));

@@ -23,6 +23,8 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
 /// The documented 20 s after which a failing checkpointer gives up, as measured by the slowest simulated clock.
 const CHECKPOINTER_TIMEOUT: Duration = Duration::from_secs(23);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A resolve takes a PUT of the abort list, a listing and a commit, each of which may wait for the previous one.
+const PUTS_PER_ROUND: u32 = 4;
 /// The bound of P3.
 const FOLD_TIMEOUT: Duration = Duration::from_secs(1);
 /// While faults last, each node may take over, change to its zonal buckets and fall back.
@@ -193,12 +195,17 @@ impl Simulation {
         PROGRESS_TIMEOUT + CHECKPOINTER_TIMEOUT * rotation_count
     }
 
-    /// Runs until `find_wait_reason` returns `None`.
+    /// Runs until `find_wait_reason` returns `None`. A client does not even send the requests beyond its limit in flight,
+    /// so each round of that queue that it finishes extends the timeout. A client that finishes none gains nothing.
     fn wait_until(&mut self, find_wait_reason: impl Fn(&Self) -> CheckResult<Option<String>>) -> CheckResult {
-        let timeout = self.get_progress_timeout();
-        let deadline = self.get_time() + timeout;
+        let (started_at, base_timeout) = (self.get_time(), self.get_progress_timeout());
+        let round_duration = Duration::from_millis(self.scenario.put_latency_ms) * PUTS_PER_ROUND;
+        let round_counts: Vec<_> = self.clients.iter().map(ClientProcess::count_queued_rounds).collect();
         while let Some(wait_reason) = find_wait_reason(self)? {
-            if self.get_time() >= deadline {
+            let clients = self.clients.iter().zip(&round_counts);
+            let finished_counts = clients.map(|(client, count)| count.saturating_sub(client.count_queued_rounds()));
+            let timeout = base_timeout + round_duration * finished_counts.max().unwrap_or(0) as u32;
+            if self.get_time() - started_at >= timeout {
                 fail!(Progress, "after {timeout:?} without new faults, {wait_reason}");
             }
             self.run_for(self.poll_interval)?;

@@ -1,6 +1,7 @@
 //! Simulation, model checking and decoder tests.
 
 mod abort_list;
+mod client_backlogs;
 mod clocks;
 mod compaction;
 mod damage;
