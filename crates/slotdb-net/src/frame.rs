@@ -69,6 +69,17 @@ impl FrameReader {
         }
     }
 
+    /// Consumes the next frame only if its body is `expected_body`, and returns whether it is.
+    pub async fn skip_frame_if_equal(&mut self, expected_body: &[u8]) -> Result<bool, NetError> {
+        let expected = [&(expected_body.len() as u32).to_le_bytes(), expected_body].concat();
+        while self.get_buffered_bytes() < expected.len() && expected.starts_with(&self.buffer[self.offset..]) {
+            self.fill_buffer().await?;
+        }
+        let is_equal = self.buffer[self.offset..].starts_with(&expected);
+        self.offset += if is_equal { expected.len() } else { 0 };
+        Ok(is_equal)
+    }
+
     /// Returns the next message if all of it has arrived. Performs no I/O.
     pub fn decode_buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, NetError> {
         self.decode_buffered_with(decode_value)

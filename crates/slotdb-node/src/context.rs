@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::clients::ClientRegistry;
+use crate::connections::RequestClient;
 use crate::identity::Identity;
 use crate::inputs::InputQueue;
 use crate::read_executor::ReadExecutor;
@@ -32,6 +33,7 @@ pub struct Context {
     pub identity: Identity,
     pub zonal: Zonal,
     pub store_access: StoreAccess,
+    pub peer_client: Arc<RequestClient>,
     /// The addresses of former peers that a task is watching.
     pub watched_addresses: Mutex<HashSet<String>>,
     pub inputs: InputQueue,
@@ -63,9 +65,10 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(options: NodeOptions, runtimes: Runtimes, database_id: DatabaseId, zonal: Zonal) -> Self {
+    pub fn new(options: NodeOptions, runtimes: Runtimes, database_id: DatabaseId, zonal: Zonal) -> Arc<Self> {
         let cancellation = CancellationToken::new();
-        Self {
+        Arc::new_cyclic(|context| Self {
+            peer_client: Arc::new(RequestClient::new(context.clone())),
             inputs: InputQueue::default(),
             clients: ClientRegistry::new(runtimes.client.metrics().num_workers()),
             reads: ReadExecutor::new(runtimes.client.metrics().num_workers()),
@@ -89,7 +92,7 @@ impl Context {
             cancellation,
             stop_result: OnceLock::new(),
             connection_count: AtomicU64::new(0),
-        }
+        })
     }
 
     pub fn allocate_connection_id(&self) -> ConnectionId {

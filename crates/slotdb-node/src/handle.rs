@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_backup::read_legacy_clock;
+use slotdb_cluster::wire::requests::PeerClient;
 use slotdb_cluster::{Input, Node, NodeConfig, NodeTuning, OlderFormat};
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{DatabaseId, NodeId};
@@ -61,7 +62,7 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes, faults: InjectedFau
     let database_id = select_database(&options, database_id).await?;
     let zonal = Zonal::open(&options, database_id).await?;
 
-    let context = Arc::new(Context::new(options, runtimes, database_id, zonal));
+    let context = Context::new(options, runtimes, database_id, zonal);
     let cancel_on_error = context.cancellation.clone().drop_guard();
     let client = ObjectClient::new(bucket.get_object_store());
     let convert_read_error = |error: StorageError| NodeError::from_bucket(&bucket, &error);
@@ -196,6 +197,10 @@ impl NodeHandle {
     /// While this is set, the node is not ready.
     pub fn is_store_lost(&self) -> bool {
         self.owner.0.store_access.is_lost()
+    }
+
+    pub fn get_peer_client(&self) -> Arc<dyn PeerClient> {
+        self.owner.0.peer_client.clone()
     }
 
     pub fn get_security(&self) -> Option<&Security> {

@@ -18,6 +18,7 @@ mod handle;
 mod identity;
 mod inputs;
 mod options;
+mod peer_requests;
 mod reactor;
 mod read_executor;
 mod reads;

@@ -14,12 +14,14 @@ use crate::election::timeouts::Timeouts;
 use crate::node::effects::Effects;
 use crate::node::io::PeerLink;
 use crate::replica::Replica;
+use crate::wire::requests::Member;
 use crate::wire::{Barrier, BarrierKeys, Heartbeat, PeerMessage};
 
 pub(crate) enum FollowerEvent {
     /// Everything that is outstanding must be sent again.
     LeaderChanged,
     Barrier(Barrier, BarrierKeys),
+    Members(Vec<Member>),
     /// A subscriber's submissions, for the leader.
     Forward(SubmissionGroup),
 }
@@ -60,6 +62,7 @@ impl Follower {
                 return self.handle_heartbeat(now, link, *heartbeat, timeouts, replica, effects);
             }
             PeerMessage::Barrier(barrier, keys) => return Some(FollowerEvent::Barrier(barrier, keys)),
+            PeerMessage::Members(members) if self.is_following(link) => return Some(FollowerEvent::Members(members)),
             PeerMessage::Committed { batch, cursor, .. } => {
                 self.rounds.record_committed(batch.get_head().position);
                 replica.accept_committed(batch);
@@ -244,6 +247,7 @@ impl Follower {
         self.session = Some(LeaderSession { link, heartbeat, is_leader_receiving: true, is_log_writable });
         (!is_same_link).then(|| {
             self.store_checks = StoreChecks::default();
+            effects.send(link, PeerMessage::Introduce { node_id: self.node_id });
             self.relay.take_link_loss();
             self.relay.close_subscribers(effects);
             FollowerEvent::LeaderChanged

@@ -187,6 +187,10 @@ impl Followers {
         self.links.iter().filter(move |follower| !self.is_overdue(now, follower, RANK_TOLERANCE_FACTOR))
     }
 
+    pub fn iter_ranked_addresses(&self, now: Instant) -> impl Iterator<Item = (PeerLink, &str)> + Clone {
+        self.iter_ranked(now).map(|follower| (follower.link, &*follower.address))
+    }
+
     /// Empty if the leader should stream to `receiver` itself.
     fn list_relay_candidates(&self, now: Instant, receiver: &FollowerLink) -> Vec<RelayCandidate> {
         let direct = self.iter_ranked(now).take(get_direct_count(self.links.len(), self.min_direct_count));

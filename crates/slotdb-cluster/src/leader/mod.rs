@@ -9,6 +9,7 @@ mod followers;
 mod isolation;
 mod latency_watch;
 mod link_delay;
+mod member_list;
 mod path_record;
 mod relays;
 mod reservations;
@@ -35,6 +36,7 @@ use self::epoch::LeaderEpoch;
 use self::fold::{ActiveEpoch, FoldTask};
 use self::followers::{Followers, WriterProgress};
 use self::isolation::Isolation;
+use self::member_list::MemberList;
 use self::resume_record::ResumeRecord;
 use self::scheduler_link::SchedulerLink;
 use self::store_watch::{StoreWatch, find_read_kind};
@@ -49,6 +51,7 @@ use crate::election::store_access::{is_log_writable, is_probe_late};
 use crate::election::timeouts::Timeouts;
 use crate::node::effects::Effects;
 use crate::node::operation::{FoldTag, LeaderTag, Operation, SearchTag};
+use crate::wire::requests::Member;
 use crate::wire::{AccessReport, Barrier, BarrierKeys, CreditGrant, PeerMessage, ReservationReply, StoreFaults};
 
 /// No slot starts while this much is written and not committed.
@@ -69,6 +72,7 @@ pub(super) struct Leader {
     credits: CreditControl,
     fold: FoldTask,
     followers: Followers,
+    member_list: MemberList,
     isolation: Isolation,
     barriers: Barriers,
     store_watch: StoreWatch,
@@ -102,6 +106,7 @@ impl Leader {
             fold: FoldTask::new(config.tuning.is_fold_timely()),
             followers: Followers::new(now, config.tuning.min_direct_followers),
             store_watch: StoreWatch::default(),
+            member_list: MemberList::default(),
             isolation: Isolation::default(),
             barriers: Barriers::default(),
             log_time: Timestamp(0),
@@ -247,6 +252,12 @@ impl Leader {
         self.followers.list_node_addresses(&self.config.address)
     }
 
+    /// Returns the members if they have changed. A candidate lists none, because its followers are still connecting.
+    pub fn poll_members(&mut self, now: Instant, effects: &mut Effects) -> Option<Vec<Member>> {
+        let ranked = self.is_active().then(|| self.followers.iter_ranked_addresses(now))?;
+        self.member_list.poll_change(&self.config, ranked, effects)
+    }
+
     /// Takes submissions or a barrier request from a follower, or from this node if `link` is `None`.
     pub fn handle_request(&mut self, now: Instant, link: Option<PeerLink>, message: PeerMessage) {
         match message {
@@ -260,6 +271,10 @@ impl Leader {
                 self.fold.reservations.add_request(link, request_number, key_hashes)
             }
             PeerMessage::ReportAccess(report) => self.followers.record_access(link, report),
+            PeerMessage::Introduce { node_id } => {
+                self.member_list.retain_links(|link| self.followers.has_link(link));
+                link.into_iter().for_each(|link| self.member_list.record_node_id(link, node_id));
+            }
             PeerMessage::ReportUsage(usage) => self.credits.record_usage(link, usage),
             message => self.barriers.add_request(
                 now,

@@ -1,5 +1,7 @@
 //! Passes each input of a node to the component that waits for it.
 
+use std::sync::Arc;
+
 use slotdb_format::ids::ConnectionId;
 use slotdb_format::model::Route;
 use slotdb_format::store::StoreResponse;
@@ -200,6 +202,7 @@ impl Node {
                     Some(FollowerEvent::Barrier(barrier, keys)) => {
                         self.reads.handle_barrier(&barrier, &keys, &replica.state)
                     }
+                    Some(FollowerEvent::Members(members)) => Arc::make_mut(&mut self.members).all = members,
                     Some(FollowerEvent::Forward(submissions)) => self.ingress.relay_submissions(submissions),
                     None => {}
                 }

@@ -12,6 +12,7 @@ pub(crate) mod seal_wait;
 pub(crate) mod status;
 mod versions;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_format::ids::SlotNumber;
@@ -38,6 +39,7 @@ use crate::placement::Advisor;
 use crate::placement::directory::Directory;
 use crate::reads::Reads;
 use crate::replica::Replica;
+use crate::wire::requests::Members;
 use crate::{Input, NodeConfig, OlderFormat, Output, ReadView};
 
 /// `handle_timeout` runs at least this often, so coarse timers need no deadline of their own.
@@ -62,6 +64,7 @@ pub struct Node {
     pub(crate) ingress: Ingress,
     advisor: Advisor,
     directory: Directory,
+    members: Arc<Members>,
     pub(crate) reads: Reads,
     pub(crate) clock: LogClock,
     timeouts: Timeouts,
@@ -94,6 +97,7 @@ impl Node {
             ingress: Ingress::new(&config),
             advisor: Advisor::default(),
             directory: Directory::default(),
+            members: Arc::new(Members { own_address: config.address.clone(), all: Vec::new() }),
             reads: Reads::default(),
             timeouts: Timeouts::new(now.instant),
             older_format: None,
@@ -162,6 +166,11 @@ impl Node {
             }
             return Some(output);
         }
+    }
+
+    /// The allocation changes with the contents, as long as the driver holds a clone.
+    pub fn get_members(&self) -> &Arc<Members> {
+        &self.members
     }
 
     /// Whether this node could be asked to take over at short notice. Most nodes of a large cluster cannot.
@@ -292,6 +301,9 @@ impl Node {
             Role::Leader(leader) => {
                 if self.directory.poll_refresh(instant, view.follower_count) {
                     self.directory.record_list(instant, &leader.list_node_addresses(), effects);
+                }
+                if let Some(members) = leader.poll_members(instant, effects) {
+                    Arc::make_mut(&mut self.members).all = members;
                 }
                 messages.for_each(|message| leader.handle_request(instant, None, message));
                 let context = LeaderContext { now, replica, clock: &mut self.clock, timeouts: &self.timeouts, effects };

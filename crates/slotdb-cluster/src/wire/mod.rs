@@ -4,6 +4,7 @@
 //! The types here are protocol version 5. [`v4`] translates them for a link to a node of release 0.4.0. A new message is
 //! a variant at the end of [`PeerMessage`], which that adapter drops, so send it only at cluster version 5.
 
+pub mod requests;
 pub mod v4;
 
 use std::collections::BTreeMap;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use slotdb_format::ids::{IntentId, KeyspaceId, Position, SlotNumber};
+use slotdb_format::ids::{IntentId, KeyspaceId, NodeId, Position, SlotNumber};
 use slotdb_format::log::{LogCursor, LogHead, SealedBatch};
 use slotdb_format::model::WrittenHead;
 use slotdb_format::store::InboxName;
@@ -139,6 +140,12 @@ pub enum PeerMessage {
     },
     Heartbeat(Box<Heartbeat>),
     Barrier(Barrier, BarrierKeys),
+    /// From a follower, after the first heartbeat on a link. It asks for `Members`.
+    Introduce {
+        node_id: NodeId,
+    },
+    /// See [`requests::Members::all`].
+    Members(Vec<requests::Member>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

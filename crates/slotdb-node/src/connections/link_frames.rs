@@ -37,6 +37,8 @@ pub(super) enum LinkFrame {
         class_index: usize,
         inbox_name: Option<InboxName>,
     },
+    /// Only as the first frame, from peer protocol 5. The connection is no link; see [`super::requests`].
+    OpenRequests,
 }
 
 /// One submission, or those of an inbox object.
@@ -198,6 +200,7 @@ impl FrameJoiner {
                 let byte_count = submissions.get_byte_count();
                 Ok(Some((PeerMessage::Forward { submissions, inbox_name }, byte_count)))
             }
+            LinkFrame::OpenRequests => Err(DecodeError::Malformed("OpenRequests is not the first frame".to_owned())),
         }
     }
 

@@ -8,6 +8,7 @@ mod dial;
 mod link_frames;
 mod named_filter;
 mod peer;
+mod requests;
 mod responses;
 mod submissions;
 mod verdicts;
@@ -28,6 +29,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 pub use peer::connect_peer;
+pub use requests::RequestClient;
 pub use responses::ResponseBatcher;
 pub use verdicts::start_verdict_job;
 pub use watch::WATCH_INTERVAL;
@@ -142,7 +144,7 @@ async fn serve_socket(
     drop(slot);
     match handshake {
         Ok(Ok((connection, Admission { is_peer: true, grant, descriptor, .. }))) => {
-            peer::accept_peer(&context, connection, descriptor, grant.revocation);
+            peer::accept_peer(&context, connection, descriptor, grant.revocation).await;
         }
         Ok(Ok((connection, admission))) => {
             let label = ClientLabel::new(remote_address.to_string(), admission.grant.access.get_name());

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use slotdb_cluster::wire::{PeerMessage, v4};
 use slotdb_cluster::{CloseCause, Input, PeerLink};
+use slotdb_format::codec::encode_value;
 use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::wire::MIN_PEER_PROTOCOL_VERSION;
 use slotdb_net::{Connection, FrameReader, FrameWriter, NetError};
@@ -18,11 +19,13 @@ use tokio_util::sync::CancellationToken;
 
 use super::dial::open_connection;
 use super::link_frames::{FrameJoiner, FrameSplitter, LinkFrame, PART_BYTES};
+use super::requests::serve_requests;
 use super::watch::start_watch;
 use super::{HANDSHAKE_TIMEOUT, STALL_TIMEOUT};
 use crate::DescriptorPermit;
 use crate::context::Context;
 use crate::inputs::Event;
+use crate::peer_requests::handle_peer_request;
 
 const MAX_QUEUED_MESSAGES: usize = 65_536;
 const MAX_UNSENT_BYTES: usize = 4 * MAX_FRAME_BYTES;
@@ -69,7 +72,44 @@ pub fn connect_peer(context: &Arc<Context>, link: PeerLink, address: String) -> 
     sender
 }
 
-pub fn accept_peer(
+/// The first frame shows whether `connection` is a link, or carries requests.
+pub async fn accept_peer(
+    context: &Arc<Context>,
+    mut connection: Connection,
+    permit: DescriptorPermit,
+    revocation: CancellationToken,
+) {
+    let request_marker = encode_value(&LinkFrame::OpenRequests);
+    let first_frame = connection.reader.skip_frame_if_equal(&request_marker);
+    match tokio::time::timeout(STALL_TIMEOUT, first_frame).await {
+        Ok(Ok(true)) => accept_requests(context, connection, permit, revocation),
+        Ok(Ok(false)) => accept_link(context, connection, permit, revocation),
+        // A node that watches this address sends no frame.
+        Ok(Err(_)) | Err(_) => {}
+    }
+}
+
+fn accept_requests(
+    context: &Arc<Context>,
+    connection: Connection,
+    permit: DescriptorPermit,
+    revocation: CancellationToken,
+) {
+    let (task_context, mut are_peers_blocked) = (context.clone(), context.are_peers_blocked.subscribe());
+    context.spawn_essential_task(&context.runtimes.commit, "peer requests", async move {
+        let _permit = permit;
+        tokio::select! {
+            biased;
+            _ = are_peers_blocked.wait_for(|is_blocked| *is_blocked) => {}
+            () = revocation.cancelled() => {}
+            Err(error) = serve_requests(connection, |request| handle_peer_request(task_context.clone(), request)) => {
+                tracing::debug!(%error, "a request connection closed");
+            }
+        }
+    });
+}
+
+fn accept_link(
     context: &Arc<Context>,
     connection: Connection,
     permit: DescriptorPermit,

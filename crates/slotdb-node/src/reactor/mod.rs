@@ -132,6 +132,7 @@ impl Reactor {
             self.context.identity.seal.get_or_init(|| seal.clone());
         }
         self.context.store_access.synchronize_node(&mut self.node);
+        self.context.peer_client.set_members(self.node.get_members());
         *self.context.older_format.lock() = self.node.get_older_format();
         self.context.has_rebuilding_index.store(self.node.has_rebuilding_index(), Ordering::Relaxed);
         *self.context.flow_status.lock() = self.node.get_flow_status();

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use slotdb::{KeyRange, Route, Scan};
+use slotdb_cluster::wire::requests::{PeerError, PeerRequest, PeerResponse};
 use slotdb_emulator::{Fault, FaultKind, Operation};
 use slotdb_node::{InjectedFaults, start_node_with_faults};
 
@@ -30,6 +31,36 @@ async fn each_node_serves_the_writes_of_the_others() {
         insert_rows(&database, first_key..first_key + 100).await;
         assert_rows(&database, 0..first_key + 100).await;
         database.wait_until_folded().await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_node_lists_the_live_members_and_gets_their_responses() {
+    let emulator = start_emulator();
+    let mut nodes = start_nodes(&emulator, 3).await;
+    let bytes = bytes::Bytes::from(vec![7; 1 << 20]);
+    let (mut stopped_address, request) = (None::<String>, PeerRequest::Echo(bytes.clone()));
+    for member_count in [3, 2] {
+        for client in nodes.iter().map(NodeHandle::get_peer_client) {
+            let mut members = client.get_members();
+            wait_until("the members are the running nodes", async || {
+                members = client.get_members();
+                members.all.len() == member_count
+                    && members.all.iter().all(|member| Some(&member.address) != stopped_address.as_ref())
+            })
+            .await;
+            assert_eq!(members.iter_others().count(), member_count - 1);
+            for member in members.iter_others() {
+                let response = client.send_request(&member.address, request.clone()).await;
+                assert!(response == Ok(PeerResponse::Echo(bytes.clone())));
+            }
+            if let Some(address) = &stopped_address {
+                assert_eq!(client.send_request(address, request.clone()).await, Err(PeerError::Unreachable));
+            }
+        }
+        let leader = nodes.remove(wait_for_leader(&nodes).await);
+        leader.shutdown().await.unwrap();
+        stopped_address = Some(leader.get_address().to_string());
     }
 }
 

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use slotdb_cluster::wire::PeerMessage;
+use slotdb_cluster::wire::requests::{PeerRequest, PeerResult};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientRequest, ClientResponse};
 
@@ -30,10 +31,15 @@ impl SocketId {
 pub enum Packet {
     Open,
     Accepted,
-    Closed { is_refused: bool },
+    Closed {
+        is_refused: bool,
+    },
     Request(ClientRequest),
     Response(ClientResponse),
     Peer(PeerMessage),
+    /// The only packets of their connection, unless it closes early.
+    PeerRequest(Box<PeerRequest>),
+    PeerResponse(Box<PeerResult>),
 }
 
 struct Socket {

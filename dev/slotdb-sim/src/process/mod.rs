@@ -2,6 +2,7 @@
 
 mod client;
 mod node;
+mod peer_requests;
 mod scheduler;
 mod storage;
 mod tasks;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use slotdb_checkpoint::Retention;
+use slotdb_cluster::wire::requests::PeerError;
 use slotdb_cluster::wire::v4;
 use slotdb_cluster::{CloseCause, Input, Node, NodeConfig, NodeTuning, OperationId, Output, PeerLink, ReadOutcome};
 use slotdb_format::cluster_version::ClusterVersion;
@@ -18,6 +19,7 @@ use slotdb_format::time::{Instant, StoreClockSample};
 use slotdb_format::wire::{ClientResponse, NodeRole, NodeStatus};
 use slotdb_log::ZonalPolicy;
 
+use super::peer_requests::PeerExchanges;
 use super::scheduler::SchedulerThread;
 use super::tasks::{TaskResult, Tasks};
 use super::{CommandKind, Context, EngineSettings, Interruption};
@@ -57,6 +59,7 @@ struct Process {
     tasks: Tasks,
     next_poll_time: Instant,
     endpoints: BTreeMap<SocketId, Endpoint>,
+    exchanges: PeerExchanges,
     /// Each with the time at which its command was sent, on the machine's clock.
     waiters: BTreeMap<u64, (Waiter, Instant)>,
     unsent_commands: VecDeque<(Command, Waiter)>,
@@ -122,9 +125,10 @@ impl Machine {
     /// Without `closes_sockets`, as in a power loss, a peer learns nothing until the machine is back.
     pub fn kill_process(&mut self, downtime: Duration, closes_sockets: bool, context: &mut Context) {
         if closes_sockets {
-            for socket_id in self.process.take().into_iter().flat_map(|process| process.endpoints.into_keys()) {
+            for socket_id in self.list_sockets() {
                 context.environment.send_packet(socket_id, Packet::Closed { is_refused: false });
             }
+            self.process = None;
         } else if let Some(process) = &mut self.process {
             *process = Process::new(&self.settings, &mut context.environment.random);
             self.clock.reboot();
@@ -151,7 +155,10 @@ impl Machine {
     }
 
     pub fn list_sockets(&self) -> Vec<SocketId> {
-        self.process.iter().flat_map(|process| process.endpoints.keys().copied()).collect()
+        self.process
+            .iter()
+            .flat_map(|process| process.endpoints.keys().copied().chain(process.exchanges.iter_sockets()))
+            .collect()
     }
 
     /// A paused process and a machine without power receive nothing. A machine without a process resets connections.
@@ -161,7 +168,12 @@ impl Machine {
 
     pub fn handle_packet(&mut self, socket_id: SocketId, packet: Packet, context: &mut Context) {
         let environment = &mut context.environment;
-        let process = self.process.as_mut().filter(|process| process.node.is_some());
+        let mut process = self.process.as_mut().filter(|process| process.node.is_some());
+        let packet = match &mut process {
+            Some(process) => process.exchanges.handle_packet((socket_id, packet), &process.tasks, environment),
+            None => Some(packet),
+        };
+        let Some(packet) = packet else { return self.schedule_work(context) };
         let endpoint = process.as_ref().and_then(|process| process.endpoints.get(&socket_id).copied());
         let input = match (packet, process, endpoint) {
             (Packet::Open, Some(process), _) => {
@@ -310,6 +322,7 @@ impl Machine {
                 deadline = deadline.min(self.clock.to_true_time(step_at.min(now.instant + Duration::from_secs(1))));
             }
             deadline = deadline.min(self.clock.to_true_time(node.handle_timeout(now)));
+            *process.tasks.peer_client.members.lock() = node.get_members().clone();
             context.oracle.check_applied_head(self.index, node.get_log_head())?;
             let version = node.get_cluster_version();
             require!(
@@ -357,6 +370,11 @@ impl Machine {
                     continue;
                 }
                 TaskResult::Input(input) => input,
+                TaskResult::PeerResponse(socket_id, response) => {
+                    let result = response.ok_or(PeerError::Unreachable);
+                    process.exchanges.send_response(socket_id, result, &mut context.environment);
+                    continue;
+                }
                 TaskResult::Wake => {
                     deadline = true_time;
                     continue;
@@ -389,6 +407,7 @@ impl Machine {
         if let Some(due_at) = process.tasks.bucket.find_next_timer() {
             deadline = deadline.min(self.clock.to_true_time(due_at.min(now.instant + Duration::from_secs(1))));
         }
+        process.exchanges.send_requests(self.index, &process.tasks.peer_client, &mut context.environment);
         let commands = process.tasks.bucket.take_commands();
         process.unsent_commands.extend(commands.into_iter().map(|(command, sender)| (command, Waiter::Task(sender))));
         self.timer.set_deadline(deadline, &mut context.environment);
@@ -430,6 +449,7 @@ impl Process {
             tasks: Tasks::new(settings.engine, settings.retention, settings.has_zones, random.draw_id()),
             next_poll_time: Instant(0),
             endpoints: BTreeMap::new(),
+            exchanges: PeerExchanges::default(),
             waiters: BTreeMap::new(),
             unsent_commands: VecDeque::new(),
             unread_results: Vec::new(),

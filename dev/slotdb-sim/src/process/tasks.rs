@@ -10,12 +10,13 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::executor::LocalPool;
-use futures::future::{Either, select};
+use futures::future::{Either, LocalBoxFuture, select};
 use futures::task::LocalSpawnExt;
 use slotdb_checkpoint::{
     ArchiveWriter, CheckpointRecord, Checkpointer, CollectionProgress, Collector, Engine, Publication, Retention,
     StorageError, ZonalCollector, read_newest,
 };
+use slotdb_cluster::wire::requests::{PeerRequest, PeerResponse};
 use slotdb_cluster::{Input, ReadOutcome, VerdictJob};
 use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::model::ReadRequest;
@@ -28,8 +29,9 @@ use slotdb_lsm::table::{MemoryTableStore, TableCache, TableCursor};
 use slotdb_txn::SealedLayer;
 use slotdb_txn::keyspace::{IDEMPOTENCY_KEYS, WRITERS};
 
+use super::peer_requests::QueueingPeerClient;
 use super::storage::{BucketClient, EngineSettings, TaskQueue, ZoneClient};
-use crate::environment::ZONAL_BUCKET_IDS;
+use crate::environment::{SocketId, ZONAL_BUCKET_IDS};
 use crate::oracle::{CheckResult, fail};
 use crate::workload::has_padding;
 
@@ -37,6 +39,8 @@ pub enum TaskResult {
     /// The scheduler has the result of a load.
     Wake,
     Input(Input),
+    /// `None` if the request was cancelled.
+    PeerResponse(SocketId, Option<PeerResponse>),
     Read(ReadOutcome),
     History(ConnectionId, ClientResponse),
     Verdict(ConnectionId, Result<ClientResponse, LoadError>),
@@ -71,6 +75,7 @@ pub struct Tasks {
     pool: LocalPool,
     completions: Rc<RefCell<VecDeque<Completion>>>,
     pub bucket: BucketClient,
+    pub peer_client: Arc<QueueingPeerClient>,
     cache: Arc<TableCache>,
     history: Rc<History<BucketClient>>,
     /// `None` while a checkpoint is being written.
@@ -97,6 +102,7 @@ impl Tasks {
         Self {
             pool: LocalPool::new(),
             completions: Rc::default(),
+            peer_client: Arc::default(),
             history: Rc::new(History::new(bucket.clone(), cache.clone(), settings.history_step_bytes)),
             bucket,
             cache,
@@ -114,6 +120,13 @@ impl Tasks {
 
     pub fn start_task(&self, task: impl Future<Output = TaskResult> + 'static) {
         self.spawn_future(task.map(Completion::Result));
+    }
+
+    /// The future is dropped when the sender cancels.
+    pub fn handle_peer_request(&self, request: PeerRequest) -> LocalBoxFuture<'static, PeerResponse> {
+        match request {
+            PeerRequest::Echo(bytes) => async { PeerResponse::Echo(bytes) }.boxed_local(),
+        }
     }
 
     pub fn complete_verdict(&self, job: VerdictJob) {

@@ -193,6 +193,7 @@ impl Simulation {
                     Packet::Request(request) => samples.push(encode_value(request)),
                     Packet::Response(response) => samples.push(encode_value(response)),
                     Packet::Peer(message) => samples.push(encode_value(message)),
+                    Packet::PeerRequest(_) | Packet::PeerResponse(_) => {}
                     Packet::Open | Packet::Accepted | Packet::Closed { .. } => {}
                 }
             }

@@ -1,0 +1,72 @@
+//! Requests between any two nodes. They need peer protocol 5, and travel on a connection of their own.
+//!
+//! A new kind is a variant at the end of [`PeerRequest`] and of [`PeerResponse`], and a handler in each driver.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+use slotdb_format::ids::NodeId;
+
+/// The limit on the encoding of a request or a response.
+pub const MAX_PEER_MESSAGE_BYTES: usize = 128 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerRequest {
+    /// Answered with the same bytes.
+    Echo(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerResponse {
+    Echo(Bytes),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum PeerError {
+    /// The handler may have run, or may still be running.
+    #[error("the connection to the node failed")]
+    Unreachable,
+    /// The handler may have run.
+    #[error("too many requests or bytes are outstanding at the node")]
+    Overloaded,
+    #[error("the node's release does not have this request")]
+    Unsupported,
+    #[error("the request or its response exceeds {MAX_PEER_MESSAGE_BYTES} bytes")]
+    TooLarge,
+}
+
+pub type PeerResult = Result<PeerResponse, PeerError>;
+
+/// Implemented by the server and by the simulation.
+pub trait PeerClient: Send + Sync {
+    /// Makes one attempt, without a timeout. Dropping the future cancels the handler. Requests are not ordered.
+    fn send_request(&self, address: &str, request: PeerRequest) -> BoxFuture<'static, PeerResult>;
+
+    fn get_members(&self) -> Arc<Members>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub address: String,
+    pub node_id: NodeId,
+}
+
+/// The nodes that answer requests, according to the latest active leader that this node has heard.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Members {
+    pub own_address: String,
+    /// That leader, then the followers whose pings it receives, in order of rank. Empty until a leader is heard.
+    pub all: Vec<Member>,
+}
+
+impl Members {
+    pub fn iter_others(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.all.iter().filter(|member| member.address != self.own_address)
+    }
+
+    pub fn find_address(&self, node_id: NodeId) -> Option<&str> {
+        self.all.iter().find(|member| member.node_id == node_id).map(|member| &*member.address)
+    }
+}

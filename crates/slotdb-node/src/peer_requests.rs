@@ -1,0 +1,14 @@
+//! The handlers of requests from other nodes.
+
+use std::sync::Arc;
+
+use slotdb_cluster::wire::requests::{PeerRequest, PeerResponse};
+
+use crate::context::Context;
+
+/// Runs on the commit runtime, so it must move CPU work elsewhere. It is dropped when the sender cancels.
+pub async fn handle_peer_request(_context: Arc<Context>, request: PeerRequest) -> PeerResponse {
+    match request {
+        PeerRequest::Echo(bytes) => PeerResponse::Echo(bytes),
+    }
+}
