@@ -1,13 +1,11 @@
-# Two seeds in which the store's clock steps by a day while the database is created
+# Two seeds in which log time starts a day from real time
 
-Found by seeds 120000000 to 120099999, of which the other 99,998 pass. **Not fixed, and traced only as far as the faults.**
+Fixed. Found by seeds 120008041 and 120083721, 2 of 100,000. In both, the store's clock is wrong by a day when the log starts.
 
-| Seed | Faults | Violation |
-|---|---|---|
-| 120008041 | One node. The store's clock starts a day ahead, is 2 s ahead from 0.05 s, before the first claim, and later a day ahead again | A time a day ahead of true time is accepted, and omits a batch |
-| 120083721 | Four nodes at cluster version 4. The store's clock starts a day behind, and is right from 0.15 s, before the first claim | A batch's log time is a day ahead, so rows can expire early |
+**The wrong guess** was that an empty log has no record to which an estimate could return, and that the origin should be taken again at the first claim.
+That would have passed both seeds, and hidden two bugs that any large lag can reach.
 
-A real node does not create a database while its clock and the store's differ by over 2 s. The simulation starts after that check, so a real cluster may need a step just after it.
-A guess for both: a node's estimate comes from a sample before the step, and the empty log has no record to which it could return.
-
-**Tests.** `known_issue_time_omits_a_batch_after_a_clock_was_a_day_ahead` and `known_issue_log_time_steps_a_day_ahead`. They replay the seeds, so write directed tests before a change moves the random numbers.
+| Seed | Cause | Fix | Test, seen failing |
+|---|---|---|---|
+| 120083721 | A candidate kept the clock reading of the moment at which it read the lease, before its estimate had resumed from that lease. If it won at once and then stopped, the lease showed no lag. At cluster version 4 that is the only evidence, so the next node stepped forward by the lag, which ends holds early | The reading is taken when the PUT is built, and only from an estimate that has resumed. The kept reading is deleted | `candidate_that_reads_the_lease_only_once_keeps_its_lag` |
+| 120008041 | Both clocks were a day behind log time, but 2 s apart, so the last known lag stayed 0. When the store's clock then stepped, the ambiguous record refused times only from that lag on. A time between two batches was accepted | The last known lag stays within the skew of the range between the two clocks | `lead_that_both_clocks_showed_stays_refused_when_they_disagree` |

@@ -10,8 +10,7 @@
 | `duties/history_reads_stay_on_impaired_node` | Nothing watches the reads of history | See `node-without-history-reads-keeps-clients.md` |
 | `duties/compaction_timeout_never_resets` | A new checkpointer reports no success | See `compaction-timeout-stays-doubled.md` |
 | `replicas/restore_by_time_omits_earlier_release_insert` | An insert of 0.3.0 has no time until it is logged | None is possible in `restore`; see `restore-by-time-omits-earlier-release-insert.md` |
-| A lag at cluster version 4 | The period is only in the running nodes' memory | Store it in `time-lags` first; see `lag-at-version-4-is-forgotten.md` |
-| Simulation seeds 120008041 and 120083721 | The store's clock steps before the first claim; not traced further | See `log-time-a-day-ahead.md` |
+| Steps of reclamation by age restart at a rewritten low key (by the code; no test) | See `rewritten-low-key-stalls-purge.md` | Start at the table that has been due longest |
 | A pause that a hypervisor hides | No clock of the guest shows it | None is known; see `../clock-record.md` |
 | One given address on a paused node: 4.3 s, against 0.6 s with two (no test) | Learned nodes are tried only after every given handshake has failed | Try them beside a late handshake |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |

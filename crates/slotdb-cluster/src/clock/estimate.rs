@@ -101,6 +101,9 @@ pub(super) fn compute_slewed_time(previous: &Estimate, current: &ClockSample, ma
     }
 
     let (wall_offset_ms, store_offset_ms) = (wall_clock.get_offset_ms(time), store_time.get_offset_ms(time));
+    // One of the two clocks is right, so a last known lag that both exclude is outdated.
+    let (min_offset_ms, max_offset_ms) = (wall_offset_ms.min(store_offset_ms), wall_offset_ms.max(store_offset_ms));
+    let lag_ms = lag_ms.clamp(min_offset_ms - MAX_CLOCK_SKEW_MS, max_offset_ms + MAX_CLOCK_SKEW_MS);
     let record = ClockRecord { wall_offset_ms, store_offset_ms, lag_ms, is_confirmed: real_time.is_some() };
     let mut estimate = Estimate { time, record, instant: current.now.instant, store_range };
     if advance.store_range.is_some() && !record.is_ambiguous() {

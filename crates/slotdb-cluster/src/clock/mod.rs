@@ -101,6 +101,11 @@ impl LogClock {
         self.is_provisional
     }
 
+    /// Whether the estimate continues the log and the lease, so that its reading may replace the lease's.
+    pub fn has_resumed(&self) -> bool {
+        !self.is_resume_due
+    }
+
     /// Whether a write may get the log time of `now`.
     pub fn may_sequence(&self, now: Instant) -> bool {
         self.is_current(now) && self.unlogged.as_ref().is_none_or(|clock| clock.is_lag_stored(self.get_time(now)))

@@ -5,7 +5,7 @@ use std::time::Duration;
 use slotdb_format::ids::{NodeId, SlotNumber};
 use slotdb_format::log::LogCursor;
 use slotdb_format::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse};
-use slotdb_format::stored::lease::{ClockReading, Lease, RENEWAL_INTERVAL};
+use slotdb_format::stored::lease::{Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::Instant;
 
 use crate::clock::LogClock;
@@ -38,8 +38,6 @@ pub(super) struct LeaseWatch {
     silence: StoreSilence,
     next_read_at: Instant,
     pub is_won: bool,
-    /// This node's clocks at the latest response, with its instant, for the lease that it may write.
-    pub clock_reading: Option<(ClockReading, Instant)>,
     /// The last attempt to write the lease may have landed, although no answer has said so.
     is_acquisition_unknown: bool,
 }
@@ -59,7 +57,6 @@ impl LeaseWatch {
             silence: StoreSilence::default(),
             next_read_at: read_at,
             is_won: false,
-            clock_reading: None,
             is_acquisition_unknown: false,
         }
     }
@@ -121,7 +118,7 @@ impl LeaseWatch {
         clock: &LogClock,
         cursor: &LogCursor,
     ) -> Duration {
-        (self.request, self.clock_reading) = (None, Some((clock.get_reading(now), now)));
+        self.request = None;
         let silence = self.silence.record_response(now, &response);
         match (tag, response) {
             (LeaseTag::Acquire, StoreResponse::Done) => self.is_won |= self.is_acquisition_unknown,

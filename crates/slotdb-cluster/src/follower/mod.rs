@@ -305,6 +305,7 @@ impl Follower {
     pub fn run_due_work(
         &mut self,
         now: Instant,
+        clock: &LogClock,
         (barrier_wait, has_pending_writes, may_take_over): (Duration, bool, bool),
         timeouts: &mut Timeouts,
         replica: &mut Replica,
@@ -318,7 +319,7 @@ impl Follower {
             self.relay.set_relay_address(None, effects);
             return Some(plan);
         }
-        let acquisition_at = self.run_search(now, timeouts, replica, effects);
+        let acquisition_at = self.run_search(now, clock, timeouts, replica, effects);
         let voter = self.succession.as_ref().filter(|succession| is_silent && succession.rank.is_some());
         let schedule = PingSchedule {
             interval: self.get_ping_interval(),

@@ -12,6 +12,7 @@ use slotdb_log::LogTail;
 
 use super::lease_rule::{LeaderActivity, get_acquisition_time, get_upgrade_time};
 use super::lease_watch::LeaseWatch;
+use crate::clock::LogClock;
 use crate::election::timeouts::Timeouts;
 use crate::replica::Replica;
 
@@ -124,13 +125,14 @@ impl Search {
         })
     }
 
-    /// The PUT that wins the lease. `None` while the log lacks slots that the present lease reports.
+    /// The PUT that wins the lease. `None` while the log lacks slots that the present lease reports, or `clock` its reading.
     pub fn create_acquisition(
         &self,
         now: Instant,
         node_id: NodeId,
         address: &str,
         tail: &LogTail,
+        clock: &LogClock,
     ) -> Option<StoreRequest> {
         let resume_slot = self.get_lease_resume_slot();
         let lease = Lease {
@@ -141,8 +143,9 @@ impl Search {
             resume_slot,
             is_idle: false,
         };
-        let condition = self.lease.get_condition().filter(|_| tail.get_end_slot() >= resume_slot)?;
-        Some(lease.to_request(condition, self.lease.clock_reading.map(|(reading, read_at)| reading + (now - read_at))))
+        let condition =
+            self.lease.get_condition().filter(|_| tail.get_end_slot() >= resume_slot && clock.has_resumed())?;
+        Some(lease.to_request(condition, Some(clock.get_reading(now))))
     }
 
     pub fn get_lease_resume_slot(&self) -> SlotNumber {

@@ -7,6 +7,7 @@ use slotdb_format::time::Instant;
 
 use super::Follower;
 use super::election::{Silence, TakeoverPlan};
+use crate::clock::LogClock;
 use crate::election::store_access::LeaderFault;
 use crate::election::timeouts::Timeouts;
 use crate::node::effects::Effects;
@@ -90,6 +91,7 @@ impl Follower {
     pub(super) fn run_search(
         &mut self,
         now: Instant,
+        clock: &LogClock,
         timeouts: &Timeouts,
         replica: &mut Replica,
         effects: &mut Effects,
@@ -116,8 +118,9 @@ impl Follower {
         let acquisition_at = search.get_acquisition_time(rank_delay, replica, timeouts);
         let tail = &replica.reader.tail;
         let is_due = acquisition_at.is_some() && search.log_read_at >= acquisition_at;
-        let mut acquisition =
-            is_due.then(|| search.create_acquisition(now, self.node_id, links.get_own_address(), tail)).flatten();
+        let mut acquisition = is_due
+            .then(|| search.create_acquisition(now, self.node_id, links.get_own_address(), tail, clock))
+            .flatten();
         if acquisition.take_if(|_| search.is_own_succession() && replica.find_older_format().is_none()).is_some()
             && !std::mem::replace(&mut search.is_resuming, true)
         {

@@ -221,6 +221,7 @@ impl Node {
                 !self.clock.is_provisional() && !self.seal_wait.is_waiting(instant, &self.ingress.abort_list);
             if let Some(plan) = follower.run_due_work(
                 instant,
+                &self.clock,
                 (barrier_wait, self.ingress.get_pending_count() > 0, may_take_over),
                 &mut self.timeouts,
                 &mut self.replica,

@@ -6,7 +6,7 @@ use slotdb_format::ids::{ConnectionId, EpochId, NodeId, SlotNumber};
 use slotdb_format::log::{EpochHeader, LogCursor, LogHead, Slot};
 use slotdb_format::model::Operation;
 use slotdb_format::store::ObjectName;
-use slotdb_format::stored::lease::{ClockReading, Lease};
+use slotdb_format::stored::lease::{ClockReading, Lease, decode_clock_reading};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, NodeRole, Refusal, RequestError};
 use slotdb_log::LogError;
@@ -186,4 +186,25 @@ fn lease_of_an_old_node_has_no_holder_after_the_upgrade() {
     assert_eq!(get_address(&old_lease, &old_cursor), LEADER);
     assert_eq!(get_address(&new_lease, &new_cursor), LEADER);
     assert_eq!(get_address(&old_lease, &new_cursor), "");
+}
+
+#[test]
+fn candidate_that_reads_the_lease_only_once_keeps_its_lag() {
+    const LAG_MS: i64 = 60_000;
+    let mut script = Script::new();
+    let now = script.get_now();
+    let (lease, ..): (Lease, Option<ClockReading>, bool) =
+        decode_object(ObjectKind::Lease, &encode_lease(now.instant, false)).unwrap();
+    let time = now.wall_clock;
+    let reading = ClockReading { log_time: time.add_offset_ms(-LAG_MS), wall_clock: time, store_time: time };
+    script.store_object(ObjectName::Lease, lease.encode(Some(reading)));
+    script.set_peer(LEADER, Peer::Stopped);
+    script.run_for(100);
+    script.hanging_name = Some(ObjectName::Lease);
+    script.run_for(150);
+    script.hanging_name = None;
+    script.expect_takeover(1..=5000);
+    let reading = decode_clock_reading(&script.bucket[&ObjectName::Lease].bytes).unwrap();
+    let lag_ms = reading.wall_clock.get_offset_ms(reading.log_time);
+    assert!(reading.wall_clock > time && lag_ms.abs_diff(LAG_MS) < 100, "{reading:?}");
 }

@@ -3,7 +3,6 @@
 //! From format 2 on, a [`ClockReading`] follows the lease in the same envelope, and from format 3 on `is_idle`
 //! follows that.
 
-use std::ops::Add;
 use std::time::Duration;
 
 use crate::codec::{DecodeError, FORMAT_VERSION, ObjectKind, decode_object, encode_object, get_format_version};
@@ -42,15 +41,6 @@ pub struct ClockReading {
     pub wall_clock: Timestamp,
     /// A lower bound.
     pub store_time: Timestamp,
-}
-
-impl Add<Duration> for ClockReading {
-    type Output = Self;
-
-    fn add(self, duration: Duration) -> Self {
-        let Self { log_time, wall_clock, store_time } = self;
-        Self { log_time: log_time + duration, wall_clock: wall_clock + duration, store_time: store_time + duration }
-    }
 }
 
 /// The slot below which the lease object in `bytes` shows every slot to have landed.

@@ -29,17 +29,3 @@ fn a_seed_replays_identically() {
     }
     assert_ne!(run_seed(0).digest, run_seed(1).digest);
 }
-
-/// See `journal/bugs/log-time-a-day-ahead.md`.
-#[test]
-#[should_panic(expected = "omits a batch that committed")]
-fn known_issue_time_omits_a_batch_after_a_clock_was_a_day_ahead() {
-    run_scenario(Scenario::from_seed(120_008_041)).unwrap();
-}
-
-/// See `journal/bugs/log-time-a-day-ahead.md`.
-#[test]
-#[should_panic(expected = "ms ahead of true time")]
-fn known_issue_log_time_steps_a_day_ahead() {
-    run_scenario(Scenario::from_seed(120_083_721)).unwrap();
-}

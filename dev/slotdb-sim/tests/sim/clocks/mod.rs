@@ -2,6 +2,7 @@
 
 mod closed_lags;
 mod drift;
+mod origin;
 mod planted_bugs;
 mod read_times;
 mod restarts;
