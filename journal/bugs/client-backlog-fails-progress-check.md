@@ -12,3 +12,5 @@ A resolve takes a PUT of the abort list, a listing and a commit: about 200 ms wi
 **Rejected.** Limiting the workload's backlog, or raising the successor's limit: both change what the seeds run. Exempting resolves from the limit in the product: the user has set it.
 
 **Tests.** `sim/client_backlogs.rs` has both cases.
+
+**Second reader,** a model. A client that is stuck still fails. The extension is that of the client with the longest queue and applies to every wait, so beside such a client another delay of up to that length would pass.
