@@ -12,7 +12,6 @@
 | `replicas/restore_by_time_omits_earlier_release_insert` | An insert of 0.3.0 has no time until it is logged | None is possible in `restore`; see `restore-by-time-omits-earlier-release-insert.md` |
 | Steps of reclamation by age restart at a rewritten low key (by the code; no test) | See `rewritten-low-key-stalls-purge.md` | Start at the table that has been due longest |
 | A pause that a hypervisor hides | No clock of the guest shows it | None is known; see `../clock-record.md` |
-| One given address on a paused node: 4.3 s, against 0.6 s with two (no test) | Learned nodes are tried only after every given handshake has failed | Try them beside a late handshake |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
 
 Probes prolong [the queue of a store with 150 requests a second](store-with-low-request-rate-stops-commits.md). That has no test, and is among the README's limits.

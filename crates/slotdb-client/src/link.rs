@@ -16,7 +16,7 @@ use super::{Client, ClientOutput, CloseReason, RefusalReason};
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_millis(150);
 /// With the silence before the ping, a client leaves a paused leader before its successor's first commit.
 const PING_TIMEOUT: Duration = Duration::from_millis(50);
-/// Timeouts double up to these. A client of one node starts there, as it has no alternative.
+/// Timeouts double up to these. A client that knows only one node starts there, as it has no alternative.
 pub(super) const MAX_CONNECT_TIMEOUT: Duration = CONNECT_TIMEOUT.saturating_mul(16);
 pub(super) const MAX_PING_TIMEOUT: Duration = PING_TIMEOUT.saturating_mul(32);
 const MAX_BACKOFF_DOUBLINGS: usize = 4;
@@ -280,8 +280,8 @@ impl Link {
     }
 
     fn scale_timeout(&self, timeout: Duration, max_timeout: Duration) -> Duration {
-        let factor =
-            if self.get_node_count() == 1 { u32::MAX } else { 2u32.saturating_pow(self.get_round_count() as u32) };
+        let has_alternative = self.get_node_count() > 1 || self.learned_count > 0;
+        let factor = if has_alternative { 2u32.saturating_pow(self.get_round_count() as u32) } else { u32::MAX };
         timeout.saturating_mul(factor).min(max_timeout)
     }
 

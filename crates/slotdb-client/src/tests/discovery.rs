@@ -72,3 +72,16 @@ fn idle_client_tries_each_node_and_then_has_no_timer() {
     scenario.advance_ms(10_000);
     assert_eq!((scenario.learned_attempts.len(), scenario.client.get_deadline()), (2, Instant::NEVER));
 }
+
+#[test]
+fn client_of_one_address_leaves_a_silent_node_promptly_only_if_it_has_learned_another() {
+    for (addresses, expected_counts) in [(&["a:1"][..], (1, 1)), (&[], (0, 0))] {
+        let mut scenario = Scenario::with_config(7, 1, ClientLimits::default());
+        scenario.client = scenario.client.with_discovery(true);
+        scenario.send_transaction();
+        send_list(&mut scenario, addresses);
+        scenario.accepts_connections = false;
+        scenario.advance_ms(600);
+        assert_eq!((scenario.disconnected_ids.len().min(1), scenario.learned_attempts.len()), expected_counts);
+    }
+}
