@@ -19,7 +19,12 @@ Not renewing the lease while a time is unstored: that would start an election. S
 
 **Cost.** A lagging leader at version 4 stops writes while the GET or the PUT fails. Up to 20 s of right times after the lag are refused; release 0.4.0 refused 200 s. Right clocks need no request.
 
-**What remains.** A period without a stored reading, which a new leader finds at its start, is stored right after the takeover and not before it, since no election may wait.
-It is forgotten if all nodes restart again before that PUT succeeds; see `second-restart-forgets-unrecorded-period.md`.
+**A period without a reading.** The first fix stored it just after the takeover, so a second restart before that PUT forgot it, as in `second-restart-forgets-unrecorded-period.md`.
+Now each node that finds such a period stores it, and until then its lease repeats the old reading and `renewed_at`. No election and no write waits.
+A new field in the lease would be exact, but release 0.4.0 must decode it. Sequencing nothing protects nothing, since the writes are the old leader's.
 
-**Tests.** `sim/clocks/closed_lags.rs`: a restart of all nodes and of one, the bucket alone, slow and failing requests, and an ambiguous period.
+**What it refuses in excess, only at version 4.** That period grows until it is stored. A node that joins while the lease has not been renewed for 16 s of commits stores that period although the clocks may be right.
+A downtime after a zonal epoch becomes invalid if its new leader commits and all nodes stop before its first renewal. A lag that a leader finds at its start invalidates all earlier times.
+
+**Tests.** `sim/clocks/closed_lags.rs`: a restart of all nodes and of one, the bucket alone, slow and failing requests, and an ambiguous period. The tests `..._at_version_4` in `read_times.rs` cover the period without a reading.
+On real processes beside a follower of 0.4.0, `restore --time` of both releases refused a time in a closed lag of 3.3 s, and accepted a later one.

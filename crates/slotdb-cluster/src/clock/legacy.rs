@@ -5,17 +5,27 @@ use slotdb_format::ids::NodeId;
 use slotdb_format::legacy::clock::{LegacyClock, convert_reading, select_latest_reading};
 use slotdb_format::store::{StoreRequest, StoreResponse, StoredObject};
 use slotdb_format::stored::clock_log::{ClockLog, ClockRecord};
-use slotdb_format::stored::lease::{decode_clock_reading, decode_holder};
+use slotdb_format::stored::lease::{ClockReading, decode_clock_reading, decode_holder, decode_renewed_at};
 use slotdb_format::time::{Instant, Timestamp};
 
 use super::estimate::ClockSample;
 use super::time_lags::TimeLagsObject;
 use crate::node::operation::TimeLagsTag;
 
+/// A period for which an earlier leader has stored no reading. Until `time-lags` has it, its only evidence is that
+/// leader's last reading, so every lease repeats that.
+struct InheritedPeriod {
+    times: ClockLog,
+    lease_clock: (Instant, ClockReading),
+}
+
 pub(super) struct UnloggedClock {
     pub log: ClockLog,
     /// Its lease is the latest of another node, until this node has reached a leader or leads.
     stored: LegacyClock,
+    /// The time of the last applied batch when the lease was last read. A later batch may have a later reading.
+    lease_head_time: Timestamp,
+    inherited: Option<InheritedPeriod>,
     /// The latest log time that this node has seen to be accurate. It does not know when an earlier lag began.
     accurate_until: Timestamp,
     /// Another leader may add a lag that this node has not seen, so a read and the raise need it.
@@ -31,6 +41,8 @@ impl UnloggedClock {
             time_lags: TimeLagsObject::new(stored.time_lags.clone()),
             has_unstored_times: false,
             stored,
+            lease_head_time: Timestamp(0),
+            inherited: None,
             accurate_until: Timestamp(0),
         }
     }
@@ -60,13 +72,23 @@ impl UnloggedClock {
         leader_time: Option<Timestamp>,
     ) -> Option<(TimeLagsTag, StoreRequest)> {
         self.has_unstored_times = leader_time.is_some_and(|time| !self.time_lags.covers_log(&self.log, time));
-        self.time_lags.poll_write(now, &self.log, leader_time?)
+        self.inherited.take_if(|period| self.time_lags.covers_log(&period.times, Timestamp(0)));
+        match leader_time {
+            Some(time) => self.time_lags.poll_write(now, &self.log, time),
+            None => self.time_lags.poll_write(now, &self.inherited.as_ref()?.times, Timestamp(0)),
+        }
     }
 
     /// Returns the object with the latest reading.
-    pub fn record_lease(&mut self, lease: &StoredObject, own_node_id: NodeId) -> Option<&StoredObject> {
+    pub fn record_lease(
+        &mut self,
+        lease: &StoredObject,
+        own_node_id: NodeId,
+        head_time: Timestamp,
+    ) -> Option<&StoredObject> {
         if decode_holder(&lease.bytes) != Some(own_node_id) {
             self.stored.lease = Some(select_latest_reading(lease.clone(), self.stored.lease.take()));
+            self.lease_head_time = head_time;
         }
         self.stored.lease.as_ref()
     }
@@ -88,8 +110,24 @@ impl UnloggedClock {
         log
     }
 
-    /// From now on this node's own records cover the log.
-    pub fn discard_lease(&mut self) {
+    /// The `renewed_at` and the reading that this node's lease must repeat, if the log may reach `head_time`.
+    pub fn find_inherited_lease_clock(&self, head_time: Timestamp) -> Option<(Instant, ClockReading)> {
+        self.inherited.as_ref().map(|period| period.lease_clock).or_else(|| {
+            self.stored.find_unrecorded_period(head_time, head_time)?;
+            let bytes = &self.stored.lease.as_ref()?.bytes;
+            decode_renewed_at(bytes).zip(decode_clock_reading(bytes))
+        })
+    }
+
+    /// This node's own records cover the log after `end`. A leader has applied all of it up to there.
+    pub fn discard_lease(&mut self, end: Timestamp, present_time: Timestamp, is_leader: bool) {
+        let head_time = if is_leader { end } else { self.lease_head_time };
+        if let Some(lease_clock) = self.find_inherited_lease_clock(head_time) {
+            let mut times = ClockLog::default();
+            times.invalid_times.add_ranges(self.stored.find_unrecorded_period(end, present_time));
+            self.log.invalid_times.add_ranges(times.invalid_times.get_ranges().to_vec());
+            self.inherited = Some(InheritedPeriod { times, lease_clock });
+        }
         self.stored.lease = None;
     }
 }

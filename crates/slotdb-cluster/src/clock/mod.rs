@@ -19,6 +19,7 @@ use std::time::Duration;
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::NodeId;
 use slotdb_format::legacy::clock::LegacyClock;
+use slotdb_format::log::LogCursor;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{StoreRequest, StoreResponse};
 use slotdb_format::stored::clock_log::{ClockLog, ClockRecord, RECORD_TOLERANCE_MS, ReadTimeError};
@@ -128,8 +129,19 @@ impl LogClock {
         LeaderClock { record, takeover_time, unlogged: self.unlogged.as_ref().map(|clock| clock.log.clone()) }
     }
 
-    /// For the lease.
-    pub fn get_reading(&self, now: Instant) -> ClockReading {
+    /// The `renewed_at` and the reading of this node's lease. `cursor` is the end of the applied log.
+    pub fn get_lease_clock(&self, now: Instant, cursor: &LogCursor) -> (Instant, ClockReading) {
+        // Only the takeover finds the batches that are in the zonal buckets alone.
+        let is_zonal = cursor.epoch.is_some_and(|epoch| epoch.zonal.is_some());
+        let head_time = if is_zonal { self.get_time(now).max(cursor.head.time) } else { cursor.head.time };
+        match self.unlogged.as_ref().and_then(|clock| clock.find_inherited_lease_clock(head_time)) {
+            // Each renewal must be a different object, so it adds under 10 ms that depend on `now`.
+            Some((renewed_at, reading)) => (renewed_at + Duration::from_micros(now.0 / 1000 % 10_000), reading),
+            None => (now, self.get_reading(now)),
+        }
+    }
+
+    fn get_reading(&self, now: Instant) -> ClockReading {
         let (log_time, record) = (self.get_time(now), self.estimate.record);
         let min_store_time =
             log_time.add_offset_ms(record.store_offset_ms - MAX_READING_ERROR_MS + RECORD_TOLERANCE_MS);
@@ -196,7 +208,8 @@ impl LogClock {
     /// `response` answers a GET of the lease.
     pub fn record_lease_response(&mut self, response: &StoreResponse, own_node_id: NodeId) {
         if let (StoreResponse::Found(lease), false) = (response, self.is_anchored) {
-            let latest = self.unlogged.as_mut().map_or(Some(lease), |clock| clock.record_lease(lease, own_node_id));
+            let latest =
+                self.unlogged.as_mut().map_or(Some(lease), |clock| clock.record_lease(lease, own_node_id, self.head.0));
             let reading =
                 latest.and_then(|lease| decode_clock_reading(&lease.bytes).zip(decode_renewed_at(&lease.bytes)));
             if self.lease.is_none() || self.unlogged.is_some() {
@@ -233,11 +246,7 @@ impl LogClock {
 
     /// This node's estimate is the log's from now on.
     pub fn start_sequencing(&mut self) {
-        if !self.is_anchored {
-            let log = self.get_unlogged_log();
-            self.unlogged.iter_mut().zip(log).for_each(|(clock, log)| clock.log = log);
-            self.anchor_estimate();
-        }
+        self.anchor_estimate(self.head.0, true);
     }
 
     /// A follower's request for the leader's estimate, if one is due.
@@ -279,12 +288,15 @@ impl LogClock {
         let own_time = self.estimate.time;
         self.estimate.shift_time(own_time.clamp(time, time + round_trip).get_offset_ms(own_time));
         self.is_provisional = false;
-        self.anchor_estimate();
+        self.anchor_estimate(time.max(self.head.0), false);
     }
 
-    fn anchor_estimate(&mut self) {
+    fn anchor_estimate(&mut self, end: Timestamp, is_leader: bool) {
+        let latest_time = self.get_latest_time();
+        if let Some(clock) = self.unlogged.as_mut().filter(|_| !self.is_anchored) {
+            clock.discard_lease(end, latest_time, is_leader);
+        }
         (self.is_anchored, self.lease) = (true, None);
-        self.unlogged.iter_mut().for_each(UnloggedClock::discard_lease);
     }
 
     fn update_estimate(&mut self, now: Now, store_time: TimeRange) {
@@ -348,8 +360,11 @@ impl LogClock {
     }
 
     fn get_unlogged_log(&self) -> Option<ClockLog> {
-        let latest_time = self.observed.wall_clock.max(self.get_store_range(self.observed.instant).end);
-        Some(self.unlogged.as_ref()?.get_complete_log(self.head.0, latest_time))
+        Some(self.unlogged.as_ref()?.get_complete_log(self.head.0, self.get_latest_time()))
+    }
+
+    fn get_latest_time(&self) -> Timestamp {
+        self.observed.wall_clock.max(self.get_store_range(self.observed.instant).end)
     }
 
     fn get_store_range(&self, now: Instant) -> TimeRange {

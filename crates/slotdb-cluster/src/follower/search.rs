@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use slotdb_format::ids::{NodeId, SlotNumber};
+use slotdb_format::log::LogCursor;
 use slotdb_format::log::Slot;
 use slotdb_format::store::{PutCondition, StoreRequest};
 use slotdb_format::stored::lease::Lease;
@@ -132,20 +133,21 @@ impl Search {
         node_id: NodeId,
         address: &str,
         tail: &LogTail,
-        clock: &LogClock,
+        (clock, cursor): (&LogClock, &LogCursor),
     ) -> Option<StoreRequest> {
+        let (renewed_at, reading) = clock.get_lease_clock(now, cursor);
         let resume_slot = self.get_lease_resume_slot();
         let lease = Lease {
             node_id,
             address: address.to_owned(),
-            renewed_at: now,
+            renewed_at,
             has_followers: false,
             resume_slot,
             is_idle: false,
         };
         let condition =
             self.lease.get_condition().filter(|_| tail.get_end_slot() >= resume_slot && clock.has_resumed())?;
-        Some(lease.to_request(condition, Some(clock.get_reading(now))))
+        Some(lease.to_request(condition, Some(reading)))
     }
 
     pub fn get_lease_resume_slot(&self) -> SlotNumber {

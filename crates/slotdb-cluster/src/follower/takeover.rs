@@ -119,7 +119,15 @@ impl Follower {
         let tail = &replica.reader.tail;
         let is_due = acquisition_at.is_some() && search.log_read_at >= acquisition_at;
         let mut acquisition = is_due
-            .then(|| search.create_acquisition(now, self.node_id, links.get_own_address(), tail, clock))
+            .then(|| {
+                search.create_acquisition(
+                    now,
+                    self.node_id,
+                    links.get_own_address(),
+                    tail,
+                    (clock, &replica.get_cursor()),
+                )
+            })
             .flatten();
         if acquisition.take_if(|_| search.is_own_succession() && replica.find_older_format().is_none()).is_some()
             && !std::mem::replace(&mut search.is_resuming, true)

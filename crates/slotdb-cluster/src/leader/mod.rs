@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::SlotNumber;
-use slotdb_format::log::CompressedEntries;
+use slotdb_format::log::{CompressedEntries, LogCursor};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{PutCondition, StoreResponse};
 use slotdb_format::stored::lease::{IDLE_RENEWAL_INTERVAL, Lease, RENEWAL_INTERVAL};
@@ -458,7 +458,7 @@ impl Leader {
         self.epoch.run_due_work(now, replica, &mut self.scheduler)?;
         self.followers.run_due_work(now, timeouts, replica, effects);
         self.resume_record.run_due_work(now, replica.get_cursor().resume_slot, timeouts, effects);
-        self.renew_lease(now, replica.get_cursor().resume_slot, clock, timeouts, effects);
+        self.renew_lease(now, &replica.get_cursor(), clock, timeouts, effects);
         self.update_log_time(now, clock, replica);
         self.fold.is_idle = self.is_idle(now);
         self.barriers.idle_probe_interval = self.fold.is_idle.then(|| self.get_idle_probe_interval(effects));
@@ -573,7 +573,7 @@ impl Leader {
     fn renew_lease(
         &mut self,
         now: Instant,
-        resume_slot: SlotNumber,
+        cursor: &LogCursor,
         clock: &LogClock,
         timeouts: &Timeouts,
         effects: &mut Effects,
@@ -587,16 +587,17 @@ impl Leader {
         {
             self.renew_lease_at = now + timeouts.get_store_timeout() * 2;
             let has_followers = self.followers.get_count() > 0;
+            let (renewed_at, reading) = clock.get_lease_clock(now, cursor);
             let lease = Lease {
                 node_id: self.config.node_id,
                 address: self.config.address.clone(),
-                renewed_at: now,
+                renewed_at,
                 has_followers,
-                resume_slot,
+                resume_slot: cursor.resume_slot,
                 is_idle,
             };
             self.is_lease_idle = is_idle;
-            let request = lease.to_request(PutCondition::Overwrite, Some(clock.get_reading(now)));
+            let request = lease.to_request(PutCondition::Overwrite, Some(reading));
             self.store_watch.record_request(now, &request);
             effects.start_store_request(Operation::Lead(LeaderTag::RenewLease), request);
         }

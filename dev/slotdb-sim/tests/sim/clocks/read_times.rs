@@ -1,5 +1,7 @@
 //! A time selects the right writes or is refused.
 
+use slotdb_format::cluster_version::ClusterVersion;
+
 use super::*;
 
 /// A slow leader commits a write after `failing_kinds` have failed for 70 s, and all nodes restart with right clocks.
@@ -120,6 +122,67 @@ fn second_restart_selects_no_later_write_that_only_zonal_buckets_had() {
         simulation.inject_fault(Fault::Node(Target::AllNodes, delay));
         restart_after_lease_replacement(simulation);
     });
+}
+
+fn create_scenario_at_version_4(node_count: usize) -> Scenario {
+    let mut scenario = Scenario::new_healthy(0, node_count);
+    scenario.nodes.iter_mut().for_each(|node| node.tuning.max_cluster_version = ClusterVersion::V4);
+    scenario
+}
+
+/// Writes commit, and the nodes restart twice more, while `time-lags` cannot be written.
+fn restart_without_time_lags(simulation: &mut Simulation) {
+    fail_requests(simulation, &["PUT time-lags"]);
+    for _ in 0..2 {
+        simulation.run_for(8 * SECOND).unwrap();
+        measure_lag_ms(simulation);
+        restart_again(simulation);
+    }
+    simulation.inject_fault(Fault::ReconnectStore);
+}
+
+/// A follower that has never led takes over, while `time-lags` cannot be written.
+fn replace_leader_without_time_lags(simulation: &mut Simulation) {
+    fail_requests(simulation, &["PUT time-lags"]);
+    simulation.run_for(8 * SECOND).unwrap();
+    let kill = NodeFault::Kill { downtime: 11 * SECOND, closes_sockets: true };
+    simulation.inject_fault(Fault::Node(Target::Leaders, kill));
+    restart_again(simulation);
+    simulation.inject_fault(Fault::ReconnectStore);
+}
+
+#[test]
+fn period_without_a_reading_survives_further_restarts_at_version_4() {
+    let downtimes =
+        [restart_again, restart_after_lease_replacement, restart_without_time_lags, replace_leader_without_time_lags];
+    for on_downtime in downtimes {
+        restart_after_slow_leader_with(create_scenario_at_version_4(3), &["GET", "PUT lease"], on_downtime);
+    }
+}
+
+#[test]
+fn period_that_only_zonal_buckets_had_survives_a_second_restart_at_version_4() {
+    let scenario = create_scenario_at_version_4(3).with_zonal_policy(crate::zonal::create_policy(3));
+    restart_after_slow_leader_with(scenario, &["PUT lease", "PUT log"], restart_after_lease_replacement);
+}
+
+#[test]
+fn downtime_with_right_clocks_stays_valid_at_version_4() {
+    for is_zonal in [false, true] {
+        let mut scenario = create_scenario_at_version_4(3);
+        scenario.nodes.iter_mut().for_each(|node| node.retention.default_ms = 3_600_000);
+        if is_zonal {
+            scenario = scenario.with_zonal_policy(crate::zonal::create_policy(3));
+        }
+        let mut simulation = Simulation::new(scenario);
+        simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+        simulation.run_for(5 * SECOND).unwrap();
+        kill_all_nodes(&mut simulation, 60 * SECOND);
+        let time = get_true_timestamp(simulation.get_time()).add_offset_ms(-30_000);
+        simulation.run_scripts(0..3, |_| vec![create_hold(2000)]).unwrap();
+        restart_again(&mut simulation);
+        assert!(is_time_accepted(&mut simulation, time), "is_zonal is {is_zonal}");
+    }
 }
 
 fn store_lease_again(simulation: &mut Simulation) {
