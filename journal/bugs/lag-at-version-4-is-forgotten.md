@@ -21,6 +21,9 @@ Not renewing the lease while a time is unstored: that would start an election. S
 
 **A period without a reading.** The first fix stored it just after the takeover, so a second restart before that PUT forgot it, as in `second-restart-forgets-unrecorded-period.md`.
 Now each node that finds such a period stores it, and until then its lease repeats the old reading and `renewed_at`. No election and no write waits.
+The first tests of this passed without the fix, because peers had corrected the slow leader. With a single node and an assertion of the refusal, the zonal one failed with the fix:
+the period ended at the last applied batch, and omitted those that the claim inherits. That needed only one restart. Tracing it also showed that a repeated reading looked like a renewal of release 0.3.0, which excuses 60 s.
+The microseconds of `renewed_at` now mark it.
 A new field in the lease would be exact, but release 0.4.0 must decode it. Sequencing nothing protects nothing, since the writes are the old leader's.
 
 **What it refuses in excess, only at version 4.** That period grows until it is stored. A node that joins while the lease has not been renewed for 16 s of commits stores that period although the clocks may be right.

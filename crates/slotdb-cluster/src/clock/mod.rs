@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::NodeId;
-use slotdb_format::legacy::clock::LegacyClock;
+use slotdb_format::legacy::clock::{LegacyClock, mark_inherited_reading};
 use slotdb_format::log::LogCursor;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{StoreRequest, StoreResponse};
@@ -135,8 +135,7 @@ impl LogClock {
         let is_zonal = cursor.epoch.is_some_and(|epoch| epoch.zonal.is_some());
         let head_time = if is_zonal { self.get_time(now).max(cursor.head.time) } else { cursor.head.time };
         match self.unlogged.as_ref().and_then(|clock| clock.find_inherited_lease_clock(head_time)) {
-            // Each renewal must be a different object, so it adds under 10 ms that depend on `now`.
-            Some((renewed_at, reading)) => (renewed_at + Duration::from_micros(now.0 / 1000 % 10_000), reading),
+            Some((renewed_at, reading)) => (mark_inherited_reading(renewed_at, now), reading),
             None => (now, self.get_reading(now)),
         }
     }
@@ -244,9 +243,9 @@ impl LogClock {
         }
     }
 
-    /// This node's estimate is the log's from now on.
-    pub fn start_sequencing(&mut self) {
-        self.anchor_estimate(self.head.0, true);
+    /// This node's estimate is the log's from now on. `head_time` includes the batches that its claim inherits.
+    pub fn start_sequencing(&mut self, head_time: Timestamp) {
+        self.anchor_estimate(head_time, true);
     }
 
     /// A follower's request for the leader's estimate, if one is due.

@@ -121,7 +121,7 @@ fn take_over_at_version_4(lease: StoredObject, head_ms: i64, true_ms: i64) -> (L
     let mut clock = LogClock::new(now, create_store_sample(now, true_ms, 0), legacy, head_time, &catalog);
     clock.record_lease_response(&StoreResponse::Found(lease), NodeId(1));
     clock.follow_log(now, (head_time, &catalog), false);
-    clock.start_sequencing();
+    clock.start_sequencing(head_time);
     (clock, now)
 }
 

@@ -495,7 +495,10 @@ impl Leader {
             // The slots that a candidate has yet to read may correct its estimate.
             self.max_estimate = Timestamp(0);
         } else {
-            clock.start_sequencing();
+            if self.max_estimate == Timestamp(0) {
+                let inherited = self.get_writer().and_then(|writer| writer.iter_uncommitted().last());
+                clock.start_sequencing(inherited.map_or(head_time, |sealed| sealed.encoded.header.head.time));
+            }
             if clock.may_sequence(now) || head_time == Timestamp(0) {
                 self.max_estimate = self.max_estimate.max(clock.get_time(now));
             }

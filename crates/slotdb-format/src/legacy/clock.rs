@@ -13,13 +13,16 @@ use crate::stored::clock_log::{ClockLog, ClockRecord, InvalidTimes};
 use crate::stored::lease::{
     ClockReading, MAX_READING_ERROR_MS, decode_body, decode_clock_reading, decode_holder, decode_renewed_at,
 };
-use crate::time::{MAX_CLOCK_SKEW_MS, MAX_DRIFT_DIVISOR, Timestamp};
+use crate::time::{Instant, MAX_CLOCK_SKEW_MS, MAX_DRIFT_DIVISOR, Timestamp};
 
 pub const CLOCK_READING_PATH: &str = "clock-reading";
 pub const TIME_LAGS_PATH: &str = "time-lags";
 
 /// Releases up to 0.3.0 sample the store's clock this often, and repeat the reading of that sample in each renewal.
 const REPEATED_READING_MS: i64 = 60_000;
+/// The microseconds of `renewed_at` in a lease that has inherited its reading. Release 0.4.0 decodes no further field.
+/// One in 1,000 other leases has them too, which can only refuse more times.
+const INHERITED_MARK_US: u64 = 999;
 /// A range of `time-lags` ends this long after the object was written.
 const LAG_MARGIN_MS: i64 = 200_000;
 
@@ -65,6 +68,12 @@ pub fn convert_reading(ClockReading { log_time, wall_clock, store_time }: ClockR
     ClockRecord { wall_offset_ms, store_offset_ms, lag_ms: if is_confirmed { wall_offset_ms } else { 0 }, is_confirmed }
 }
 
+/// The `renewed_at` of a lease that repeats the reading of a lease with `renewed_at`. Each renewal must be a different
+/// object, so it adds under 100 ms that depend on `now`.
+pub fn mark_inherited_reading(renewed_at: Instant, now: Instant) -> Instant {
+    Instant((renewed_at.0 / 1000 + now.0 / 1000 % 97) * 1000 + INHERITED_MARK_US)
+}
+
 pub fn has_repeated_reading(lease: &StoredObject) -> bool {
     get_repetition_ms(lease) > 0
 }
@@ -75,7 +84,8 @@ fn get_repetition_ms(lease: &StoredObject) -> i64 {
         return 0;
     };
     let age_ms = lease.modified_at.get_offset_ms(reading.store_time) - MAX_READING_ERROR_MS;
-    let is_repeated = age_ms <= REPEATED_READING_MS + MAX_CLOCK_SKEW_MS * MAX_DRIFT_DIVISOR;
+    let is_repeated = age_ms <= REPEATED_READING_MS + MAX_CLOCK_SKEW_MS * MAX_DRIFT_DIVISOR
+        && decode_renewed_at(&lease.bytes).is_some_and(|renewed_at| renewed_at.0 % 1000 != INHERITED_MARK_US);
     if is_repeated { age_ms.clamp(0, REPEATED_READING_MS) } else { 0 }
 }
 
@@ -142,7 +152,6 @@ mod tests {
     use crate::ids::{EpochId, NodeId};
     use crate::log::{Entry, EpochHeader, LogHead, SealedBatch};
     use crate::stored::lease::Lease;
-    use crate::time::Instant;
 
     fn create_object([node_id, renewed_at, log_time, modified_at]: [u64; 4]) -> StoredObject {
         let (node_id, renewed_at) = (NodeId(node_id.into()), Instant(renewed_at));
@@ -200,6 +209,13 @@ mod tests {
             let log = LegacyClock { lease: Some(object), ..LegacyClock::default() }.to_clock_log();
             assert_eq!(log.record.is_accurate(), is_accurate, "stored_ms is {stored_ms}");
         }
+    }
+
+    #[test]
+    fn inherited_reading_is_no_renewal_of_release_0_3_0() {
+        let renewals = [Instant(5), mark_inherited_reading(Instant(5), Instant(123_456))];
+        let results = renewals.map(|renewed_at| has_repeated_reading(&create_object([1, renewed_at.0, 0, 50_000])));
+        assert_eq!(results, [true, false]);
     }
 
     #[test]

@@ -36,6 +36,9 @@ fn restart_after_slow_leader_with(
     simulation.run_scripts(0..1, |_| vec![read_hold(Consistency::AtTime(earlier_time))]).unwrap();
     let has_later_write = simulation.get_statistics().read_count > 0 && write_time <= earlier_time;
     assert!(!has_later_write, "{failing_kinds:?}: a time selects a write that started 3 s later; step_ms is {step_ms}");
+    // Without a record, nothing shows whether peers have corrected the slow leader.
+    let is_unrecorded = simulation.get_cluster_version(0) == Some(ClusterVersion::V4);
+    assert!(!is_unrecorded || simulation.get_statistics().read_count == 0, "a time without a reading is accepted");
     step_ms
 }
 
@@ -153,11 +156,16 @@ fn replace_leader_without_time_lags(simulation: &mut Simulation) {
 
 #[test]
 fn period_without_a_reading_survives_further_restarts_at_version_4() {
-    let downtimes =
-        [restart_again, restart_after_lease_replacement, restart_without_time_lags, replace_leader_without_time_lags];
-    for on_downtime in downtimes {
-        restart_after_slow_leader_with(create_scenario_at_version_4(3), &["GET", "PUT lease"], on_downtime);
+    for on_downtime in [restart_without_time_lags, restart_after_lease_replacement, restart_again] {
+        for node_count in [1, 3] {
+            restart_after_slow_leader_with(create_scenario_at_version_4(node_count), &["PUT lease"], on_downtime);
+        }
     }
+}
+
+#[test]
+fn period_without_a_reading_survives_a_failover_at_version_4() {
+    restart_after_slow_leader_with(create_scenario_at_version_4(3), &["PUT lease"], replace_leader_without_time_lags);
 }
 
 #[test]
