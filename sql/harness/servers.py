@@ -106,7 +106,7 @@ def run_postgres(*settings: str) -> Iterator[Connection]:
         if user:
             shutil.chown(directory, user)
         options: dict[str, Any] = {"user": user, "cwd": directory, "stdout": subprocess.DEVNULL, "env": ENVIRONMENT}
-        initialization = ["--username=test", "--auth=trust", "--encoding=UTF8", "--locale=C", "--no-sync", "data"]
+        initialization = ["--username=test", "--auth=trust", "--encoding=UTF8", "--locale=C.UTF-8", "--no-sync", "data"]
         subprocess.run([programs / "initdb", *initialization], check=True, **options)
         flags = [f"--{setting}" for setting in ("listen_addresses=", "fsync=off", "timezone=UTC", *settings)]
         command = [str(programs / "postgres"), "-D", "data", "-k", directory, *flags]

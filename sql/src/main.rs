@@ -5,11 +5,13 @@
 
 mod engine;
 mod error;
+mod functions;
 mod json;
 mod query;
 mod server;
 mod table;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -27,6 +29,8 @@ enum Command {
     Query(query::QueryArgs),
     /// Serve the PostgreSQL protocol.
     Serve(server::ServeArgs),
+    /// List the supported functions, operators and casts.
+    Functions,
 }
 
 fn main() -> ExitCode {
@@ -46,6 +50,9 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         match command {
             Command::Query(args) => query::run_query(args).await,
             Command::Serve(args) => server::run_server(args).await,
+            Command::Functions => {
+                functions::list_signatures().try_for_each(|line| Ok(writeln!(std::io::stdout(), "{line}")?))
+            }
         }
     });
     runtime.block_on(task)?

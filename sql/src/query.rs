@@ -10,6 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, bail};
 use clap::ValueEnum;
 use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::DataType;
 use datafusion::arrow::util::pretty::pretty_format_batches_with_schema;
 use datafusion::arrow::{csv, json};
 use datafusion::parquet::arrow::ArrowWriter;
@@ -24,6 +25,7 @@ use crate::table::{Nodes, Snapshot};
 
 /// A longer result is printed as several tables, because the widths of columns depend on all of their rows.
 const MAX_TABLE_ROWS: usize = 10_000;
+const MAX_PARQUET_SCALE: i8 = 20;
 const MAX_ROW_GROUP_BYTES: usize = 64 << 20;
 
 #[derive(clap::Args)]
@@ -70,7 +72,11 @@ pub async fn run_query(args: QueryArgs) -> anyhow::Result<()> {
     let [statement] = &statements[..] else { bail!("expected one statement, but found {}", statements.len()) };
     let nodes = Nodes::connect(&args.connection.nodes, args.connection.load_options()?).await?;
     let snapshot = Snapshot::open(Arc::new(nodes), args.snapshot.get_consistency()).await?;
-    let output = Engine::new(&args.engine)?.plan_query(statement, snapshot).await?.execute().await?;
+    let output = Engine::new(&args.engine)?
+        .plan_query(statement, snapshot, chrono::Utc::now().naive_utc())
+        .await?
+        .execute(&[])
+        .await?;
     match &args.output {
         Some(path) => {
             write_file(output, format, path).await.with_context(|| format!("cannot write {}", path.display()))
@@ -98,7 +104,16 @@ async fn write_file(output: QueryOutput, format: Format, path: &Path) -> anyhow:
 }
 
 async fn write_output(output: QueryOutput, format: Format, sink: impl Write + Send) -> anyhow::Result<()> {
-    let QueryOutput { schema, mut batches } = output;
+    let QueryOutput { schema, mut batches } = output.convert(|_, data_type| match (format, data_type) {
+        // Most readers take a wider decimal for a float.
+        (Format::Parquet, DataType::Decimal256(_, scale)) => {
+            Some(DataType::Decimal128(38, MAX_PARQUET_SCALE.min(*scale)))
+        }
+        (Format::Table | Format::Csv, DataType::Decimal256(..)) | (_, DataType::Interval(_)) => {
+            Some(DataType::Utf8View)
+        }
+        _ => None,
+    });
     let mut names = HashSet::new();
     if let Format::Jsonl | Format::Parquet = format
         && let Some(field) = schema.fields().iter().find(|field| !names.insert(field.name().clone()))

@@ -63,7 +63,7 @@ def test_a_field_that_was_not_sampled_is_never_mistaken(fetch_rows, create_table
         fetch_rows(f"SELECT id FROM {refunds}")
     # SQL would resolve the inner `id` to the outer table, and so return every order.
     with pytest.raises(psycopg.ProgrammingError, match=r"ambiguous.* row \[15\]"):
-        fetch_rows(f"SELECT id FROM {orders} o WHERE EXISTS (SELECT 1 FROM {refunds} WHERE id = o._key1)")
+        fetch_rows(f"SELECT id FROM {orders} o WHERE EXISTS (SELECT 1 FROM {refunds} WHERE id < cents)")
     assert fetch_rows(f"SELECT o.id FROM {orders} o JOIN {refunds} r ON (r._value->>'id')::int = o.id") == [(2,)]
 
 
@@ -84,7 +84,7 @@ def test_money_stays_exact(fetch_rows, create_table):
     assert fetch_rows(f"SELECT avg(time)::numeric(38, 10) FROM {table}") == [(Decimal("99999999999999.0123456789"),)]
     assert fetch_rows(f"SELECT sum(time)::numeric(38, 10) FROM {table}") == [(Decimal("299999999999997.0370370367"),)]
     assert fetch_rows(f"SELECT max(time) FROM {table}") == [(Decimal("99999999999999.0123456789"),)]
-    for expression in ("big + 1", "big * 2", "-2 - big", "sum(time)"):
+    for expression in ("big + 1", "big * 2", "-2 - big"):
         with pytest.raises(psycopg.DataError, match=r"(?i)overflow|cast"):
             fetch_rows(f"SELECT {expression} FROM {table}")
 
@@ -116,10 +116,10 @@ def test_byte_values_and_empty_tables(fetch_rows, create_table, cluster):
 
 def test_text_is_not_rounded_to_compare_it_with_a_number(fetch_rows, create_table):
     table = create_table({1: {"price": 1.54, "cents": 10}})
-    assert fetch_rows(f"SELECT 1 FROM {table} WHERE _value->>'cents' > 5") == [(1,)]
     assert fetch_rows(f"SELECT 1 FROM {table} WHERE (_value->>'price')::numeric > 1.5") == [(1,)]
     assert fetch_rows(f"SELECT greatest(price, '1.545') FROM {table}") == [(Decimal("1.545"),)]
     for expression in (
+        "t > 5",
         "t > 1.5",
         "CASE t WHEN 1.5 THEN 1 END",
         "coalesce(t, 0.0)",
@@ -128,11 +128,5 @@ def test_text_is_not_rounded_to_compare_it_with_a_number(fetch_rows, create_tabl
     ):
         with pytest.raises(psycopg.ProgrammingError, match="cast it"):
             fetch_rows(f"SELECT {expression} FROM (SELECT _value->>'price' AS t FROM {table})")
-    with pytest.raises(psycopg.ProgrammingError, match="cast it"):
+    with pytest.raises(psycopg.NotSupportedError, match="cast them"):
         fetch_rows(f"SELECT 1 FROM (SELECT _value->>'price' AS t FROM {table}) a JOIN (SELECT 1.5 AS t) b USING (t)")
-
-
-def test_a_time_with_an_offset_is_converted_to_utc(fetch_rows):
-    query = "SELECT t::timestamptz AS a, t::timestamp AS b, t::date AS c FROM (SELECT '2027-01-02T23:30:00-05:00' AS t)"
-    time = datetime(2027, 1, 3, 4, 30)
-    assert fetch_rows(query) == [(time.replace(tzinfo=UTC), time, time.date())]

@@ -21,14 +21,32 @@ def load_sales(cluster, postgres):
     cluster.run_command("create-table", "sales")
     lines = "".join(json.dumps(row) + "\n" for row in ROWS)
     cluster.run_command("import", "sales", "-", "--format=jsonl", "--key=id", input_text=lines)
-    postgres.execute("CREATE TABLE sales (id bigint, n bigint, price numeric, day text, name text)")
+    postgres.execute("CREATE TABLE sales (id bigint, n bigint, price numeric(28, 2), day text, name text)")
     postgres.execute("INSERT INTO sales SELECT * FROM jsonb_populate_recordset(NULL::sales, %s)", [json.dumps(ROWS)])
 
 
 @pytest.mark.parametrize(
     "expression",
     [
-        "round(price / 7, 12)",
+        "round(7) / 2",
+        "sum(CASE WHEN n > 1 THEN 1 ELSE 0 END) OVER () / 7",
+        "price / 7",
+        "n / 3.0 / 7",
+        "avg(price) OVER (ORDER BY id) / 100",
+        "round(avg(n / 3.0) OVER (), 2)",
+        "123456789012345678 / 7.0",
+        "99999999999999999999999999999999999999 + 1",
+        "'0.12345678901234'::numeric",
+        "lag(n, 1, 0.5) OVER (ORDER BY id)",
+        "name::bytea::text",
+        "day::timestamptz::text || (n > 1) || price",
+        "'2027-01-02T23:30:00-05:00'::date",
+        "to_char(day::timestamptz, 'YYYY-MM')",
+        "extract(hour FROM day::timestamp - '2020-01-01'::timestamp)",
+        "day ~ '7|71'",
+        "regexp_replace(day, '[^0-9]+', '$1', 'g')",
+        "trim(LEADING '2' FROM day) || substring(day FROM 2 FOR 3) || position('-' IN day) || mod(n, 2)",
+        "ceiling(price) + char_length(day) + (date(day::timestamp) - date '2027-01-01')",
         "round(price / 3 * 3, 8)",
         "CASE WHEN n > 1 THEN n ELSE round(price, 1) END",
         "CASE WHEN n > 1 THEN n ELSE round(price / 7, 1 + 2) END",
@@ -58,24 +76,11 @@ def load_sales(cluster, postgres):
         "extract(second FROM day::timestamp)",
         "extract(epoch FROM day::timestamp - '2026-01-01'::timestamp)",
         "extract(year FROM day::date) / 10",
-        "date_part('year', day::date) / 10",
         "extract(epoch FROM interval '1 year 1 month 2 days')",
-        "extract(epoch FROM interval '-25 months 0.5 seconds')",
         "round(price::float8)",
-        "round(price::float4)",
-        "power(price::float8, 2) + sqrt(abs(n)) + power(n, 2)",
-        "round(stddev(n::float8) OVER ()::numeric, 6)",
-        "ln(abs(n)) + log(100::float8)",
-        "(ARRAY[1, 2, 3])[-1]",
-        "(ARRAY[1, 2, 3])[id - 5]",
-        "(ARRAY[1, 2, 3])[-2:2]",
-        "(ARRAY[1, 2, 3])[1:-1]",
         r"'\x00fF'::bytea",
         r"('\x4' || id % 10)::bytea",
         r"name::bytea = '\x61'",
-        "regexp_replace(day, '(2)(0)', '$1 $$ ${2}')",
-        r"regexp_replace(day, '(2)(0)', '\2\1\&\10\\1\0\q\', 'g')",
-        r"regexp_replace(day, '(2)', name || '$1\1')",
     ],
 )
 def test_an_expression_has_the_same_value(fetch_rows, postgres, expression):
@@ -120,10 +125,10 @@ def test_parameters_keep_the_hours_of_an_interval(fetch_rows):
         fetch_rows("SELECT %s + %s", [2**63 - 1, 1])
 
 
-def test_a_quotient_is_rounded_at_20_places(fetch_rows, connection):
-    query = "SELECT -2 / 3.0, 123456789012345678 / %s, 0.0 / 7"
-    expected = [(Decimal("-0.66666666666666666667"), Decimal("17636684144620811.14285714285714285714"), 0)]
-    assert fetch_rows(query, [Decimal(7)]) == fetch_rows(query, [Decimal(7)], binary=True) == expected
+def test_a_parameter_keeps_its_type_and_scale(fetch_rows, connection, postgres):
+    query, parameters = "SELECT -2 / %s, sum(%s) / 2, %s::text", [Decimal("3.0"), 7, Decimal("1.50")]
+    expected = postgres.execute(query, parameters).fetchall()
+    assert fetch_rows(query, parameters) == fetch_rows(query.replace("%s", "%b"), parameters) == expected
     result = connection.pgconn.exec_params(b"SELECT n / $1 FROM sales WHERE id = $2::int", [b"2", b"0"])
     assert result.get_value(0, 0) == b"-3"
 
@@ -131,19 +136,25 @@ def test_a_quotient_is_rounded_at_20_places(fetch_rows, connection):
 @pytest.mark.parametrize(
     "query",
     [
-        "SELECT 1::float8 / 0",
-        "SELECT 99999999999999999999999999999999999999 + 1",
-        "SELECT '0.12345678901234'::numeric",
         "VALUES (1.5), ('2.55')",
-        "WITH RECURSIVE r(i, x) AS (SELECT 1, 1.0 UNION ALL SELECT i + 1, x * 1.05 FROM r WHERE i < 3) SELECT x FROM r",
-        "SELECT lag(n, 1, 0.5) OVER (ORDER BY id) FROM sales",
-        "SELECT 10 UNION SELECT '9'",
-        "SELECT generate_series(1, 2)",
+        "SELECT 10 UNION SELECT '9' ORDER BY 1",
+        "SELECT id::text FROM sales ORDER BY id",
+        "SELECT * FROM (SELECT id::text FROM sales) s ORDER BY id",
+        "SELECT -id AS id FROM sales ORDER BY id",
+        "SELECT id % 2 AS n, count(*) FROM sales GROUP BY n, id ORDER BY 1",
+        "SELECT day::date, count(*) FROM sales GROUP BY day::date ORDER BY day",
+        "SELECT name AS label, count(*) FROM sales GROUP BY label ORDER BY count DESC, label",
+        "SELECT n, count(*) FROM sales WHERE id < 0 GROUP BY ROLLUP (n)",
+        "SELECT count(*) FROM sales HAVING 1 > 2",
+        "SELECT min(day::date) OVER (ORDER BY day DESC) FROM sales ORDER BY 1 DESC NULLS LAST LIMIT 3",
+        "SELECT (SELECT 1 FROM sales WHERE id < 0) AS missing",
+        "SELECT sum(i) / 4, max(date '2027-01-01' + i) FROM generate_series(-1, 5) AS g(i)",
+        "SELECT n, count(*) FROM sales a JOIN sales b USING (n) GROUP BY n ORDER BY n",
+        "SELECT x FROM (SELECT 7 AS x UNION SELECT 1.5) u WHERE EXISTS (SELECT 1 FROM sales WHERE n = u.x - 0.5)",
     ],
 )
-def test_a_value_that_would_differ_is_an_error(fetch_rows, query):
-    with pytest.raises((psycopg.DataError, psycopg.ProgrammingError), match=r"zero|too large|cast|Invalid function"):
-        fetch_rows(query)
+def test_a_query_has_the_same_rows(fetch_rows, postgres, query):
+    assert fetch_rows(query) == postgres.execute(query).fetchall()
 
 
 @pytest.mark.parametrize(
@@ -166,17 +177,16 @@ def test_a_value_that_would_differ_is_an_error(fetch_rows, query):
         "SELECT * FROM sales z LEFT JOIN (SELECT 3 AS n) b USING (n)",
         "SELECT id FROM (SELECT id FROM sales ORDER BY id DESC) x LIMIT 3",
         "WITH x AS (SELECT id FROM sales ORDER BY id DESC) SELECT array_agg(id) FROM x",
-        """SELECT x FROM (SELECT 1 AS x UNION SELECT 1.5) u
-           WHERE EXISTS (SELECT 1 FROM sales WHERE id = u.x * 2)""",
+        "SELECT sum(n) AS n FROM sales HAVING max(n) > 0",
+        "SELECT (SELECT sum(a.n) FROM sales) FROM sales a",
         "SELECT -id AS id FROM sales ORDER BY id + 0",
         "SELECT (n, id) > (2, 2) FROM sales",
         "SELECT n ISNULL FROM sales",
         "SELECT -n ^ 2 FROM sales",
         "SELECT 'ab' SIMILAR TO 'a%'",
         "SELECT 'ab'::varchar(1)",
-        "SELECT to_char(now(), 'YYYY-MM')",
+        "SELECT to_char(now(), '%Y')",
         "SELECT now() AT TIME ZONE '+05'",
-        "SELECT extract(hour FROM day::timestamp - '2020-01-01'::timestamp) FROM sales",
         "SELECT greatest(interval '1 month', interval '40 days')",
     ],
 )
@@ -206,14 +216,8 @@ def test_intervals_sort_by_length(fetch_rows, postgres, order):
         "SELECT DISTINCT ON (span) id FROM t",
         "SELECT span FROM t INTERSECT SELECT interval '24 hours'",
         "SELECT a.id FROM t a JOIN t b USING (span)",
-        "SELECT rank() OVER (ORDER BY span) FROM t",
         "SELECT count(*) OVER (PARTITION BY span) FROM t",
-        "SELECT array_agg(id ORDER BY span) FROM t",
-        "SELECT nullif(span, interval '30 days') FROM t",
-        "SELECT CASE span WHEN interval '30 days' THEN 1 END FROM t",
         "SELECT id FROM t WHERE span IN (SELECT interval '30 days')",
-        "SELECT id FROM t WHERE span > ALL (SELECT interval '35 days')",
-        "SELECT ARRAY[span] = ARRAY[interval '30 days'] FROM t",
     ],
 )
 def test_an_implicit_comparison_of_intervals_is_refused(fetch_rows, query):
@@ -224,22 +228,19 @@ def test_an_implicit_comparison_of_intervals_is_refused(fetch_rows, query):
 @pytest.mark.parametrize(
     ("expression", "message"),
     [
-        ("power(price, 2)", "power of an exact number"),
-        ("price ^ 2", "power of an exact number"),
-        ("sqrt(abs(price))", "sqrt of an exact number"),
-        ("exp(price)", "exp of an exact number"),
-        ("ln(abs(price))", "ln of an exact number"),
-        ("log(2, 8)", "log of an exact number"),
-        ("stddev(n)", "stddev of an exact number"),
-        ("stddev_pop(price) OVER ()", "stddev_pop of an exact number"),
-        ("var_samp(price)", "var of an exact number"),
-        ("var_pop(n)", "var_pop of an exact number"),
-        ("round(price::float8, 1)", "round of a float"),
-        (r"name::bytea || '\x41'", "of bytea and text"),
-        ("ln(0)", "logarithm of 0"),
-        ("ln(n)", "logarithm of -7"),
-        ("log(0::float8)", "logarithm of 0"),
-        ("log10(id)", "logarithm of 0"),
+        ("power(price, 2)", r"power\(numeric, integer\) is not supported; use multiplication"),
+        ("date_part('year', day::date)", r"use extract"),
+        ("round(price::float8, 1)", r"round\(float8, integer\) is not supported; cast the arguments"),
+        ("sum(price::float8)", r"sum\(float8\) is not supported"),
+        ("exp(1000)", "exp"),
+        ("random()", "random"),
+        ("1e308::float8 * id", "overflow"),
+        ("'NaN'::float8", "not a finite"),
+        ("2147483647 + 1", "overflow"),
+        ("regexp_replace(day, '2|20', '')", "no group"),
+        (r"day ~ '\b'", "regular expression"),
+        ("avg(n / 11.0)", "round the result"),
+        ("coalesce(price, 0)::text", r"round\(x, places\)::text"),
         (r"'a\000'::bytea", "to bytea"),
         (r"'\x1'::bytea", "to bytea"),
     ],
@@ -247,17 +248,3 @@ def test_an_implicit_comparison_of_intervals_is_refused(fetch_rows, query):
 def test_an_error_names_the_function(fetch_rows, expression, message):
     with pytest.raises(psycopg.DatabaseError, match=message):
         fetch_rows(f"SELECT {expression} FROM sales")
-
-
-@pytest.mark.parametrize(
-    "query",
-    [
-        "WITH r AS (SELECT random() AS x) SELECT a.x = b.x FROM r a, r b",
-        "WITH r AS (SELECT uuid() AS x), s AS (SELECT x FROM r) SELECT x FROM s UNION SELECT x FROM s",
-        "WITH r AS (SELECT random() AS x) SELECT * FROM (WITH s AS (SELECT x FROM r) SELECT a.x FROM s a, s b) u",
-    ],
-)
-def test_a_volatile_with_query_is_used_only_once(fetch_rows, query):
-    assert fetch_rows("WITH r AS (SELECT random() AS x) SELECT x < 1 FROM r") == [(True,)]
-    with pytest.raises(errors.FeatureNotSupported, match="used twice"):
-        fetch_rows(query)

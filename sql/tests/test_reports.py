@@ -41,7 +41,7 @@ def test_parquet_has_typed_columns(postgres, run_query, tmp_path):
     query = "SELECT id, event, fee, created_at::timestamp AS time, status = 'paid' AS is_paid, seats FROM orders"
     assert run_query(query, "--output", path).returncode == 0
     table = duckdb.read_parquet(str(path))
-    assert " ".join(map(str, table.types)) == "VARCHAR BIGINT DECIMAL(28,2) TIMESTAMP_NS BOOLEAN VARCHAR"
+    assert " ".join(map(str, table.types)) == "VARCHAR BIGINT DECIMAL(28,2) TIMESTAMP BOOLEAN VARCHAR"
     expected = postgres.execute("SELECT count(*), sum((value->'fee')::numeric) FROM orders").fetchall()
     assert table.aggregate("count(DISTINCT id), sum(fee)").fetchall() == expected
 

@@ -34,7 +34,7 @@ def test_only_queries_run(fetch_rows, connection, create_table, tmp_path, templa
     if not template.startswith(("SELECT", "WITH")):
         message = "read-only"
     else:
-        message = "DDL not supported" if template.startswith("SELECT * INTO") else None
+        message = "read-only" if template.startswith("SELECT * INTO") else None
     for is_prepared in (False, True):
         with pytest.raises(psycopg.DatabaseError, match=message):
             connection.execute(template.format(directory=tmp_path, table=table), prepare=is_prepared)

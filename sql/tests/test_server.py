@@ -15,7 +15,7 @@ from psycopg import errors, pq
 
 from harness.servers import ENVIRONMENT, SLOTDB_SQL, run_cluster, run_server, run_sql_server, wait_until
 
-ENDLESS_QUERY = "SELECT max(value % 7) FROM generate_series(1, 1000000000000000)"
+ENDLESS_QUERY = "SELECT max(value % 7) FROM generate_series(1, 1000000000000000) value"
 
 
 def test_a_query_reads_one_snapshot_of_all_tables(fetch_rows, create_table, cluster):
@@ -113,9 +113,11 @@ def test_a_subquery_in_the_select_list_is_evaluated(fetch_rows, create_table):
         fetch_rows(f"SELECT n FROM {table}, pg_catalog.pg_class")
 
 
-def test_now_is_the_start_of_the_statement(fetch_rows):
+def test_now_is_the_start_of_the_transaction(connection, fetch_rows):
     start = datetime.now(UTC)
     assert start <= fetch_rows("SELECT now()")[0][0] <= datetime.now(UTC)
+    with connection.transaction():
+        assert fetch_rows("SELECT now()") == fetch_rows("SELECT current_timestamp")
 
 
 def test_psql_describes_tables(connection_string, create_table):
@@ -128,7 +130,9 @@ def test_psql_describes_tables(connection_string, create_table):
 
 def test_a_running_query_can_be_cancelled(connection, fetch_rows):
     # The first row shows that planning is over. The others are streamed, or the first would never arrive.
-    rows = connection.cursor().stream("SELECT value FROM generate_series(1, 1000000000000000) WHERE value > %s", [0])
+    rows = connection.cursor().stream(
+        "SELECT value FROM generate_series(1, 1000000000000000) value WHERE value > %s", [0]
+    )
     next(rows)
     connection.cancel_safe()
     with pytest.raises(errors.QueryCanceled):
@@ -171,11 +175,11 @@ def test_the_memory_limit_fails_only_the_query(cluster, create_table):
         psycopg.connect(connection_string, autocommit=True) as connection,
     ):
         for query in (
-            "SELECT value FROM generate_series(1, 100000000) ORDER BY value % 1000",
+            "SELECT value FROM generate_series(1, 100000000) value ORDER BY value % 1000",
             f"SELECT text FROM {table} LIMIT 3000",
             "SELECT length(repeat('x', 5000000))",
             "SELECT length(replace(repeat('x', 3000), 'x', repeat('y', 3000)))",
-            "SELECT max(length(lpad(value::text, 1000))) FROM generate_series(1, 8000)",
+            "SELECT max(length(lpad(value::text, 1000))) FROM generate_series(1, 8000) value",
         ):
             with pytest.raises(errors.OutOfMemory, match="--memory-limit-mib"):
                 connection.execute(query)

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, Select, Statement, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{Expr, Select, Statement, Visit, Visitor};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 
-use super::dialect::DialectRewriter;
+use super::syntax::rewrite_statement;
 use crate::error::{ErrorKind, Result, SqlError};
 
 pub const MAX_STATEMENT_BYTES: usize = 256 << 10;
@@ -43,10 +43,8 @@ pub fn parse_statements(text: &str) -> Result<Vec<ParsedStatement>> {
         if let ControlFlow::Break(error) = syntax.visit(&mut inspector) {
             return Err(error);
         }
-        if !uses_catalog
-            && let ControlFlow::Break(reason) = ast::VisitMut::visit(&mut syntax, &mut DialectRewriter::default())
-        {
-            return Err(ErrorKind::Unsupported.with_message(reason));
+        if !uses_catalog {
+            rewrite_statement(&mut syntax)?;
         }
         Ok(ParsedStatement { syntax, uses_catalog, unqualified_names: inspector.unqualified_names })
     };

@@ -24,7 +24,7 @@ use tokio_util::codec::Framed;
 
 use super::encoding::{decode_parameters, describe_columns, encode_output, resolve_parameter_types};
 use super::session::Session;
-use crate::engine::{ParsedStatement, QueryPlan, parse_statements};
+use crate::engine::{ParsedStatement, QueryOutput, parse_statements};
 use crate::error::ErrorKind;
 
 pub type Socket = Framed<MaybeTls, PgWireMessageServerCodec<Arc<PreparedStatement>>>;
@@ -82,7 +82,8 @@ impl Handler {
             if Session::is_command(&statement.syntax) {
                 self.run_command(socket, &statement.syntax).await?;
             } else {
-                let output = self.session.plan_query(statement, socket.transaction_status()).await?.execute().await?;
+                let output =
+                    self.session.plan_query(statement, socket.transaction_status()).await?.execute(&[]).await?;
                 send_query_response(socket, encode_output(output, &Format::UnifiedText)?, true).await?;
             }
         }
@@ -135,16 +136,16 @@ impl Handler {
         send_execution_response(socket, Tag::new("SELECT").with_rows(row_count)).await
     }
 
-    async fn plan_portal(
+    async fn start_portal(
         &self,
         portal: &Portal<Arc<PreparedStatement>>,
         status: TransactionStatus,
-    ) -> PgWireResult<QueryPlan> {
+    ) -> PgWireResult<QueryOutput> {
         let StoredStatement { statement, parameter_types: declared_types, .. } = &*portal.statement;
         let plan = self.session.plan_query(&statement.parsed, status).await?;
         let described_types = statement.lock_description().parameter_types.clone();
         let types = described_types.map_or_else(|| resolve_parameter_types(&plan, declared_types), Ok)?;
-        Ok(plan.bind_parameters(&decode_parameters(portal, &types)?)?)
+        Ok(plan.execute(&decode_parameters(portal, &types)?).await?)
     }
 }
 
@@ -171,7 +172,7 @@ impl ExtendedQueryHandler for Handler {
         // The types of the columns can depend on those of the parameters, so each is bound to a NULL of its type.
         let mut portal = Portal::<()>::default();
         portal.parameters = vec![None; types.len()];
-        let schema = plan.bind_parameters(&decode_parameters(&portal, &types)?)?.get_output_schema()?;
+        let schema = plan.get_output_schema(&decode_parameters(&portal, &types)?)?;
         let columns = describe_columns(&schema, &Format::UnifiedText)?;
         *statement.lock_description() =
             Description { parameter_types: Some(types.clone()), columns: Some(list_names_and_types(&columns)) };
@@ -190,7 +191,7 @@ impl ExtendedQueryHandler for Handler {
         // Starting the portal here samples the tables once, and describes exactly the rows that follow.
         let mut state = portal.state.lock().await;
         if let PortalExecutionState::Initial = *state {
-            let output = self.plan_portal(portal, client.transaction_status()).await?.execute().await?;
+            let output = self.start_portal(portal, client.transaction_status()).await?;
             *state = PortalExecutionState::Suspended(encode_output(output, &portal.result_column_format)?);
         }
         match &*state {
@@ -207,7 +208,7 @@ impl ExtendedQueryHandler for Handler {
         portal: &Portal<Self::Statement>,
         _max_rows: usize,
     ) -> PgWireResult<Response> {
-        let output = self.plan_portal(portal, client.transaction_status()).await?.execute().await?;
+        let output = self.start_portal(portal, client.transaction_status()).await?;
         let response = encode_output(output, &portal.result_column_format)?;
         let described_columns = portal.statement.statement.lock_description().columns.clone();
         if described_columns.is_some_and(|columns| columns != list_names_and_types(&response.row_schema())) {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use chrono::{NaiveDateTime, Utc};
 use datafusion::sql::sqlparser::ast::{
     ContextModifier, Expr, Reset, Set, Statement, TransactionIsolationLevel, TransactionMode,
 };
@@ -53,6 +54,7 @@ struct Transaction {
     is_repeatable: bool,
     /// The snapshot of the first query, if `is_repeatable`.
     position: Option<Position>,
+    start_time: NaiveDateTime,
 }
 
 impl Session {
@@ -110,7 +112,12 @@ impl Session {
             Statement::StartTransaction { modes, .. } => {
                 let is_repeatable = find_repeatability(modes).unwrap_or(state.is_repeatable_by_default);
                 let initial_settings = state.settings.clone();
-                state.transaction.get_or_insert(Transaction { initial_settings, is_repeatable, position: None });
+                state.transaction.get_or_insert(Transaction {
+                    initial_settings,
+                    is_repeatable,
+                    position: None,
+                    start_time: Utc::now().naive_utc(),
+                });
                 return Ok("BEGIN");
             }
             Statement::Set(Set::SetTransaction { modes, snapshot: None, session }) => {
@@ -163,13 +170,17 @@ impl Session {
         {
             transaction.position = Some(snapshot.position);
         }
+        let start_time =
+            self.lock_state().transaction.as_ref().map_or(Utc::now().naive_utc(), |block| block.start_time);
         let Statement::ShowVariable { variable } = &statement.syntax else {
-            return self.engine.plan_query(statement, snapshot).await;
+            return self.engine.plan_query(statement, snapshot, start_time).await;
         };
         let name = Vec::from_iter(variable.iter().map(|word| word.value.to_ascii_lowercase())).join(".");
         let value = self.lock_state().get_value(&name, snapshot.position)?;
         // `name` is one of the known settings, and `value` is none of the client's text.
-        self.engine.plan_query(&parse_statements(&format!("SELECT '{value}' AS \"{name}\""))?[0], snapshot).await
+        self.engine
+            .plan_query(&parse_statements(&format!("SELECT '{value}' AS \"{name}\""))?[0], snapshot, start_time)
+            .await
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    ArrayRef, BinaryBuilder, BooleanBuilder, Decimal128Builder, Int64Builder, RecordBatch, RecordBatchOptions,
-    StringBuilder, TimestampMillisecondBuilder,
+    ArrayRef, BinaryViewBuilder, BooleanBuilder, Decimal128Builder, Int64Builder, RecordBatch, RecordBatchOptions,
+    StringViewBuilder, TimestampMicrosecondBuilder,
 };
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::error::DataFusionError;
@@ -114,11 +114,11 @@ fn format_key(key: &Key) -> String {
 enum ColumnBuilder {
     Integer(Int64Builder),
     Decimal { builder: Decimal128Builder, precision: u8, scale: u32 },
-    Text(StringBuilder),
+    Text(StringViewBuilder),
     Boolean(BooleanBuilder),
-    Json(StringBuilder),
-    Bytes(BinaryBuilder),
-    Time(TimestampMillisecondBuilder),
+    Json(StringViewBuilder),
+    Bytes(BinaryViewBuilder),
+    Time(TimestampMicrosecondBuilder),
 }
 
 impl ColumnBuilder {
@@ -129,11 +129,11 @@ impl ColumnBuilder {
             ColumnType::Decimal { precision, scale } => {
                 Self::Decimal { builder: Decimal128Builder::new().with_data_type(data_type), precision, scale }
             }
-            ColumnType::Text => Self::Text(StringBuilder::new()),
+            ColumnType::Text => Self::Text(StringViewBuilder::new()),
             ColumnType::Boolean => Self::Boolean(BooleanBuilder::new()),
-            ColumnType::Json => Self::Json(StringBuilder::new()),
-            ColumnType::Bytes => Self::Bytes(BinaryBuilder::new()),
-            ColumnType::Time => Self::Time(TimestampMillisecondBuilder::new().with_data_type(data_type)),
+            ColumnType::Json => Self::Json(StringViewBuilder::new()),
+            ColumnType::Bytes => Self::Bytes(BinaryViewBuilder::new()),
+            ColumnType::Time => Self::Time(TimestampMicrosecondBuilder::new().with_data_type(data_type)),
         }
     }
 
@@ -154,7 +154,8 @@ impl ColumnBuilder {
             }
             (Source::Version, Self::Integer(builder)) => builder.append_value(row.version.0.try_into().ok()?),
             (Source::Expiry, Self::Time(builder)) => {
-                builder.append_option(row.expires_at.map(|time| time.0.try_into()).transpose().ok()?);
+                builder
+                    .append_option(row.expires_at.map(|time| time.0.saturating_mul(1000).try_into()).transpose().ok()?);
             }
             _ => return None,
         }

@@ -62,10 +62,10 @@ impl Column {
         let data_type = match self.column_type {
             ColumnType::Integer => DataType::Int64,
             ColumnType::Decimal { precision, scale } => DataType::Decimal128(precision, scale as i8),
-            ColumnType::Text | ColumnType::Json => DataType::Utf8,
+            ColumnType::Text | ColumnType::Json => DataType::Utf8View,
             ColumnType::Boolean => DataType::Boolean,
-            ColumnType::Bytes => DataType::Binary,
-            ColumnType::Time => DataType::Timestamp(TimeUnit::Millisecond, Some("UTC".into())),
+            ColumnType::Bytes => DataType::BinaryView,
+            ColumnType::Time => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
         };
         Field::new(&self.name, data_type, true)
     }

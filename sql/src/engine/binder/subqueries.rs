@@ -3,17 +3,27 @@
 use datafusion::common::not_impl_err;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
-use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
+use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::utils::{split_binary, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, JoinType, LogicalPlan, Operator};
 
 pub fn check_subqueries(plan: &LogicalPlan) -> Result<()> {
     let result = plan.apply_with_subqueries(|node| {
+        if node.contains_outer_reference() && !matches!(node, LogicalPlan::Filter(_)) {
+            return not_impl_err!("a subquery can use the columns of the outer query only in WHERE; use a join");
+        }
+        if let LogicalPlan::Filter(filter) = node
+            && split_conjunction(&filter.predicate).iter().any(|term| term.contains_outer() && !term.any_column_refs())
+        {
+            return not_impl_err!("a condition of a subquery uses only the outer query's columns; move it there");
+        }
         // The join applies a condition on the outer row after these, and not before them.
         let operation = match node {
             LogicalPlan::Window(_) => Some("a window function"),
-            LogicalPlan::Limit(limit) if limit.skip.is_some() => Some("OFFSET"),
+            LogicalPlan::Limit(_) => Some("LIMIT or OFFSET"),
+            LogicalPlan::Union(_) | LogicalPlan::Distinct(_) => Some("UNION or DISTINCT"),
             LogicalPlan::Join(join) if join.join_type != JoinType::Inner => Some("an outer join or a set operation"),
+            LogicalPlan::Filter(filter) if matches!(*filter.input, LogicalPlan::Aggregate(_)) => Some("HAVING"),
             _ => None,
         };
         if let Some(operation) = operation
@@ -42,15 +52,13 @@ fn is_correlated(plan: &LogicalPlan) -> bool {
 
 /// The join has no row for an empty input, of which an aggregate without GROUP BY makes one.
 fn check_aggregates(expression: &Expr) -> Result<()> {
-    if let Expr::Exists(Exists { subquery, .. })
-    | Expr::InSubquery(InSubquery { subquery, .. })
-    | Expr::SetComparison(SetComparison { subquery, .. }) = expression
+    if let Expr::Exists(Exists { subquery, .. }) | Expr::InSubquery(InSubquery { subquery, .. }) = expression
         && subquery.subquery.exists(|node| {
             Ok(matches!(node, LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty())
                 && is_correlated(node))
         })?
     {
-        return not_impl_err!("a correlated aggregate in EXISTS, IN, ANY or ALL is not supported; compare its value");
+        return not_impl_err!("a correlated aggregate in EXISTS or IN is not supported; compare its value");
     }
     Ok(())
 }

@@ -1,0 +1,154 @@
+//! Aggregates and window functions.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::error::DataFusionError;
+use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
+use datafusion::logical_expr::function::AccumulatorArgs;
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, WindowFunctionDefinition, cast,
+};
+use datafusion::scalar::ScalarValue;
+
+use super::{Binder, Scope};
+use crate::error::Result;
+use crate::functions::{AGGREGATES, NumericType, Operation, SqlType, refuse};
+use crate::table::SUMMABLE_PRECISION;
+
+/// The digits of the greatest 64-bit integer.
+const INTEGER_TYPE: DataType = DataType::Decimal128(19, 0);
+/// `string_agg` appends a whole batch before its memory is counted.
+const MAX_DELIMITER_BYTES: usize = 256;
+
+impl Binder<'_> {
+    pub(super) fn bind_aggregate(&self, mut call: AggregateFunction, scope: &Scope<'_>) -> Result<Expr> {
+        let parameters = &mut call.params;
+        parameters.args = self.bind_aggregated(call.func.name(), std::mem::take(&mut parameters.args), scope)?;
+        if parameters.distinct {
+            self.check_key(parameters.args[0].clone(), scope)?;
+        }
+        parameters.filter = self.bind_filter(parameters.filter.take(), scope)?;
+        self.bind_sort_keys(&mut parameters.order_by, scope)?;
+        Ok(Expr::AggregateFunction(call))
+    }
+
+    fn bind_filter(&self, filter: Option<Box<Expr>>, scope: &Scope<'_>) -> Result<Option<Box<Expr>>> {
+        filter.map(|filter| self.bind_condition(*filter, scope).map(Box::new)).transpose()
+    }
+
+    fn bind_aggregated(&self, name: &str, arguments: Vec<Expr>, scope: &Scope<'_>) -> Result<Vec<Expr>> {
+        let mut arguments = self.bind_all(arguments, scope)?;
+        if name == "count" && arguments.len() == 1 {
+            return Ok(vec![self.resolve_literal(arguments.remove(0), scope)?]);
+        }
+        if let [argument] = &arguments[..]
+            && scope.get_type(argument)? == Some(SqlType::Interval)
+        {
+            return refuse("sum, avg, min and max of intervals are not supported; use extract(epoch FROM x)");
+        }
+        let overloads = AGGREGATES.iter().filter(|(aggregate_name, ..)| *aggregate_name == name);
+        let signatures = Vec::from_iter(overloads.map(|(_, parameters, _)| *parameters));
+        let (_, mut arguments) = self.choose_overload(name, &signatures, arguments, scope)?;
+        match name {
+            "sum" => arguments = vec![self.widen_summand(arguments.remove(0), scope)?],
+            "string_agg" => {
+                let delimiter = arguments[1].as_literal().and_then(|delimiter| delimiter.try_as_str()?);
+                if delimiter.is_none_or(|delimiter| delimiter.len() > MAX_DELIMITER_BYTES) {
+                    return refuse(format!(
+                        "the delimiter of string_agg must be a constant of at most {MAX_DELIMITER_BYTES} bytes"
+                    ));
+                }
+            }
+            _ => {}
+        }
+        Ok(arguments)
+    }
+
+    /// DataFusion's sums wrap, so the type must leave room for billions of rows.
+    fn widen_summand(&self, summand: Expr, scope: &Scope<'_>) -> Result<Expr> {
+        Ok(match scope.get_arrow_type(&summand)? {
+            DataType::Int32 => cast(summand, DataType::Int64),
+            DataType::Int64 => cast(summand, INTEGER_TYPE),
+            DataType::Decimal128(..=SUMMABLE_PRECISION, _) => summand,
+            data_type => match NumericType::from_arrow(&data_type).to_arrow() {
+                wide_type if wide_type == data_type => summand,
+                wide_type => self.call_kernel(Operation::Argument, vec![summand], wide_type)?,
+            },
+        })
+    }
+
+    pub(super) fn bind_window_function(&self, mut call: WindowFunction, scope: &Scope<'_>) -> Result<Expr> {
+        let (name, parameters) = (call.fun.name(), &mut call.params);
+        let arguments = std::mem::take(&mut parameters.args);
+        parameters.args = match (name, arguments.len()) {
+            ("row_number" | "rank" | "dense_rank", 0) => arguments,
+            ("first_value" | "last_value", 1) | ("lag" | "lead", 1..=3) => self.bind_shifted(name, arguments, scope)?,
+            ("string_agg", _) => return refuse("string_agg as a window function is not supported; use GROUP BY"),
+            _ => self.bind_aggregated(name, arguments, scope)?,
+        };
+        for key in &mut parameters.partition_by {
+            *key = self.check_key(self.bind(std::mem::take(key), scope)?, scope)?;
+        }
+        parameters.filter = self.bind_filter(parameters.filter.take(), scope)?;
+        self.bind_sort_keys(&mut parameters.order_by, scope)?;
+        if let WindowFunctionDefinition::AggregateUDF(function) = &mut call.fun {
+            *function = Arc::new(UnorderedAggregate(function.clone()).into());
+        }
+        Ok(Expr::WindowFunction(Box::new(call)))
+    }
+
+    /// The arguments are a value, and optionally an offset and a default.
+    fn bind_shifted(&self, name: &str, arguments: Vec<Expr>, scope: &Scope<'_>) -> Result<Vec<Expr>> {
+        let mut arguments = self.bind_all(arguments, scope)?;
+        let offset =
+            (arguments.len() > 1).then(|| self.convert_implicitly(arguments.remove(1), SqlType::Integer, scope));
+        let mut arguments = self.unify(arguments, name, scope)?;
+        if let Some(offset) = offset.transpose()? {
+            if offset.as_literal().is_none_or(|offset| offset.is_null())
+                || arguments[1..].iter().any(|default| default.as_literal().is_none())
+            {
+                return refuse(format!("the offset and the default of {name} must be constants; use coalesce"));
+            }
+            arguments.insert(1, self.cast(offset, SqlType::Bigint, scope)?);
+        }
+        Ok(arguments)
+    }
+}
+
+/// Hides from DataFusion that a running `min` or `max` is sorted, because it then misplaces the leading NULLs.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct UnorderedAggregate(Arc<AggregateUDF>);
+
+impl AggregateUDFImpl for UnorderedAggregate {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn signature(&self) -> &Signature {
+        self.0.signature()
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>, DataFusionError> {
+        self.0.coerce_types(types)
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType, DataFusionError> {
+        self.0.return_type(types)
+    }
+
+    fn default_value(&self, data_type: &DataType) -> Result<ScalarValue, DataFusionError> {
+        self.0.default_value(data_type)
+    }
+
+    fn accumulator(&self, arguments: AccumulatorArgs<'_>) -> Result<Box<dyn Accumulator>, DataFusionError> {
+        self.0.accumulator(arguments)
+    }
+
+    fn create_sliding_accumulator(
+        &self,
+        arguments: AccumulatorArgs<'_>,
+    ) -> Result<Box<dyn Accumulator>, DataFusionError> {
+        self.0.create_sliding_accumulator(arguments)
+    }
+}

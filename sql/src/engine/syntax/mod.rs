@@ -1,0 +1,65 @@
+//! Admits only the syntax that has PostgreSQL's meaning, and replaces every function, operator and cast with a call
+//! of [`CALL_FUNCTION`], to which DataFusion's planner gives no meaning of its own.
+
+mod clauses;
+mod expressions;
+mod names;
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{Expr, Query, Select, Statement, TableFactor, Value, VisitMut, VisitorMut};
+
+use crate::error::{Result, SqlError};
+use crate::functions::refuse;
+
+/// Its first argument is the name of a function.
+pub const CALL_FUNCTION: &str = "call";
+/// Returns its argument. DataFusion's planner takes the result for a number, which `sum` requires.
+pub const SUMMAND_FUNCTION: &str = "(summand)";
+
+pub fn rewrite_statement(statement: &mut Statement) -> Result<()> {
+    match statement {
+        Statement::Explain { statement, .. } => rewrite_statement(statement),
+        Statement::Query(query) => query.visit(&mut Rewriter).break_value().map_or(Ok(()), Err),
+        _ => Ok(()),
+    }
+}
+
+fn refuse_if(condition: bool, message: &str) -> Result<()> {
+    if condition { refuse(message) } else { Ok(()) }
+}
+
+fn convert_result(result: Result<()>) -> ControlFlow<SqlError> {
+    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+struct Rewriter;
+
+impl VisitorMut for Rewriter {
+    type Break = SqlError;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
+        convert_result(clauses::check_query(query).and_then(|()| names::resolve_sort_keys(query)))
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
+        convert_result(clauses::check_select(select).and_then(|()| names::name_columns(select)))
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<SqlError> {
+        convert_result(clauses::check_table(table))
+    }
+
+    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<SqlError> {
+        convert_result(clauses::rewrite_series(table))
+    }
+
+    fn pre_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<SqlError> {
+        convert_result(expressions::prepare_expression(expression))
+    }
+
+    fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<SqlError> {
+        let result = expressions::rewrite_expression(std::mem::replace(expression, Expr::value(Value::Null)));
+        convert_result(result.map(|result| *expression = result))
+    }
+}
