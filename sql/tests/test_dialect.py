@@ -181,6 +181,8 @@ def test_a_query_has_the_same_rows(fetch_rows, postgres, query):
         "SELECT (SELECT sum(a.n) FROM sales) FROM sales a",
         "SELECT -id AS id FROM sales ORDER BY id + 0",
         "SELECT (n, id) > (2, 2) FROM sales",
+        "SELECT pg_catalog.round(7)",
+        "SELECT 7 / 2.0 FROM pg_catalog.pg_namespace",
         "SELECT n ISNULL FROM sales",
         "SELECT -n ^ 2 FROM sales",
         "SELECT 'ab' SIMILAR TO 'a%'",

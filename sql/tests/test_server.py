@@ -2,10 +2,12 @@
 
 import json
 import os
+import re
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import UTC, date, datetime
 from pathlib import Path
 
@@ -185,6 +187,38 @@ def test_the_memory_limit_fails_only_the_query(cluster, create_table):
                 connection.execute(query)
         assert connection.execute("SELECT repeat('ab', 2), lpad('1', 3, '0')").fetchall() == [("abab", "001")]
         assert connection.execute("SELECT 2 UNION SELECT 1 ORDER BY 1").fetchall() == [(1,), (2,)]
+
+
+LARGE_TEXT = "'" + "x" * 200_000 + "'"
+ROWS = "generate_series(1, 20000) i"
+LARGE_VALUE_QUERIES = [
+    f"SELECT max(length(regexp_replace(repeat('x', 500 + i % 2), 'x', repeat('y', 500), 'g'))) FROM {ROWS}",
+    f"SELECT max(length(i || {LARGE_TEXT})) FROM {ROWS}",
+    f"SELECT {LARGE_TEXT}, i FROM {ROWS}",
+    f"SELECT i FROM {ROWS} ORDER BY CASE WHEN i > 1 THEN {LARGE_TEXT} END, i",
+    f"SELECT count(*) FROM {ROWS} GROUP BY CASE WHEN i > 1 THEN {LARGE_TEXT} END, i",
+    f"SELECT string_agg({LARGE_TEXT}, '') FROM {ROWS}",
+    f"SELECT max(length(greatest(i::text, {LARGE_TEXT}))) FROM {ROWS}",
+    f"SELECT count(*) FROM {ROWS} WHERE CASE WHEN i > 1 THEN {LARGE_TEXT} ELSE i::text END = '1'",
+    f"SELECT count(*) FROM {ROWS} JOIN generate_series(1, 2) j ON CASE WHEN i > 1 THEN {LARGE_TEXT} END = j::text",
+    f"SELECT DISTINCT t, i FROM (SELECT {LARGE_TEXT} AS t) a, {ROWS}",
+    f"SELECT i FROM (SELECT {LARGE_TEXT} AS t) a, {ROWS} WHERE t > i::text ORDER BY t, i",
+    f"SELECT DISTINCT (SELECT {LARGE_TEXT}), i FROM {ROWS}",
+    f"SELECT DISTINCT i, max(CASE WHEN i = 1 THEN {LARGE_TEXT} END) OVER () FROM {ROWS}",
+    f"SELECT DISTINCT i, max(CASE WHEN i = 1 THEN {LARGE_TEXT} END) OVER (ORDER BY i) FROM {ROWS}",
+    f"SELECT DISTINCT i, first_value(CASE WHEN i = 1 THEN {LARGE_TEXT} END) OVER (ORDER BY i) FROM {ROWS}",
+]
+
+
+@pytest.mark.parametrize("index", range(len(LARGE_VALUE_QUERIES)))
+def test_a_large_value_in_every_row_stays_within_the_memory_limit(cluster, index):
+    """A copy for each row of a batch would take 1.6 GB."""
+    with run_server(SLOTDB_SQL, "serve", "--listen=127.0.0.1:0", "--memory-limit-mib=32", *cluster.flags) as server:
+        url = f"postgresql://test@{server.address}/slotdb?sslmode=disable&gssencmode=disable"
+        with psycopg.connect(url) as connection, suppress(errors.OutOfMemory, errors.StatementTooComplex):
+            connection.execute(LARGE_VALUE_QUERIES[index])
+        peak_kib = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{server.process.pid}/status").read_text())[1]
+        assert int(peak_kib) < 500_000
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 
-use super::syntax::rewrite_statement;
+use super::syntax::{check_catalog_statement, rewrite_statement};
 use crate::error::{ErrorKind, Result, SqlError};
 
 pub const MAX_STATEMENT_BYTES: usize = 256 << 10;
@@ -43,7 +43,9 @@ pub fn parse_statements(text: &str) -> Result<Vec<ParsedStatement>> {
         if let ControlFlow::Break(error) = syntax.visit(&mut inspector) {
             return Err(error);
         }
-        if !uses_catalog {
+        if uses_catalog {
+            check_catalog_statement(&syntax)?;
+        } else {
             rewrite_statement(&mut syntax)?;
         }
         Ok(ParsedStatement { syntax, uses_catalog, unqualified_names: inspector.unqualified_names })

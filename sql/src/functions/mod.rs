@@ -11,7 +11,7 @@ mod value;
 
 pub use kernel::{Kernel, Operation, build_array, create_scalar};
 pub use numeric::{MAX_SCALE, Numeric, NumericType, PARSED_TEXT_SCALE, check_float};
-pub use signatures::{AGGREGATES, FUNCTIONS, Function, INTERVAL_LENGTH};
+pub use signatures::{AGGREGATES, FUNCTIONS, Function, INTERVAL_LENGTH, WINDOW_VALUE_CHECKS};
 pub use text::MAX_VALUE_BYTES;
 pub use time::{check_range, format_interval, format_time};
 pub use value::{SqlType, Value};

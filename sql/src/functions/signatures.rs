@@ -54,6 +54,12 @@ macro_rules! define_functions {
 pub static INTERVAL_LENGTH: &Function =
     &(define_functions! { "length"(a: Interval) -> Numeric = Numeric::new(time::measure_interval(*a), 0); })[0];
 
+/// A window function copies its value into each row, and does not count that memory.
+pub static WINDOW_VALUE_CHECKS: &[Function] = define_functions! {
+    "check"(a: Text) -> Text = text::check_window_value(a.len()).map(|()| &a[..])?;
+    "check"(a: Bytea) -> Bytea = text::check_window_value(a.len()).map(|()| &a[..])?;
+};
+
 pub static FUNCTIONS: &[Function] = define_functions! {
     "+"(a: Integer, b: Integer) -> Integer = check_integer::<i32>(a.checked_add(*b))?;
     "-"(a: Integer, b: Integer) -> Integer = check_integer::<i32>(a.checked_sub(*b))?;

@@ -14,6 +14,15 @@ pub fn check_length(byte_count: usize) -> Result<()> {
     Ok(())
 }
 
+pub fn check_window_value(byte_count: usize) -> Result<()> {
+    const MAX_BYTES: usize = 1024;
+    if byte_count > MAX_BYTES {
+        let message = format!("a value of a window function has {byte_count} bytes; the limit is {MAX_BYTES}");
+        return Err(ErrorKind::TooComplex.with_message(message));
+    }
+    Ok(())
+}
+
 pub fn concatenate(left: &str, right: &str) -> Result<String> {
     check_length(left.len() + right.len())?;
     Ok([left, right].concat())

@@ -13,7 +13,7 @@ use datafusion::scalar::ScalarValue;
 
 use super::{Binder, Scope};
 use crate::error::Result;
-use crate::functions::{AGGREGATES, NumericType, Operation, SqlType, refuse};
+use crate::functions::{AGGREGATES, NumericType, Operation, SqlType, WINDOW_VALUE_CHECKS, refuse};
 use crate::table::SUMMABLE_PRECISION;
 
 /// The digits of the greatest 64-bit integer.
@@ -40,7 +40,7 @@ impl Binder<'_> {
     fn bind_aggregated(&self, name: &str, arguments: Vec<Expr>, scope: &Scope<'_>) -> Result<Vec<Expr>> {
         let mut arguments = self.bind_all(arguments, scope)?;
         if name == "count" && arguments.len() == 1 {
-            return Ok(vec![self.resolve_literal(arguments.remove(0), scope)?]);
+            return Ok(vec![self.count_text(self.resolve_literal(arguments.remove(0), scope)?, scope)?]);
         }
         if let [argument] = &arguments[..]
             && scope.get_type(argument)? == Some(SqlType::Interval)
@@ -62,6 +62,7 @@ impl Binder<'_> {
             }
             _ => {}
         }
+        arguments[0] = self.count_text(std::mem::take(&mut arguments[0]), scope)?;
         Ok(arguments)
     }
 
@@ -87,6 +88,12 @@ impl Binder<'_> {
             ("string_agg", _) => return refuse("string_agg as a window function is not supported; use GROUP BY"),
             _ => self.bind_aggregated(name, arguments, scope)?,
         };
+        for argument in parameters.args.iter_mut().filter(|_| name != "count") {
+            let sql_type = scope.get_type(argument)?;
+            if let Some(check) = WINDOW_VALUE_CHECKS.iter().find(|check| Some(check.result) == sql_type) {
+                *argument = self.call_function(check, vec![std::mem::take(argument)], scope)?;
+            }
+        }
         for key in &mut parameters.partition_by {
             *key = self.check_key(self.bind(std::mem::take(key), scope)?, scope)?;
         }

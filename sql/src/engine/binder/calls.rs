@@ -58,6 +58,8 @@ impl Binder<'_> {
             ("greatest" | "least", [_, ..]) => {
                 let arguments = self.unify(arguments, name, scope)?;
                 self.check_key(arguments[0].clone(), scope)?;
+                let arguments =
+                    arguments.into_iter().map(|operand| self.count_text(operand, scope)).collect::<Result<_>>()?;
                 Ok(if name == "least" { least(arguments) } else { greatest(arguments) })
             }
             // It writes a boolean as t or f.

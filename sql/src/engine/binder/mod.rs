@@ -26,7 +26,7 @@ use datafusion::logical_expr::{
 };
 
 use crate::error::{Result, SqlError};
-use crate::functions::{SqlType, refuse};
+use crate::functions::{Operation, SqlType, refuse};
 
 pub struct Binder<'a> {
     /// A `Utf8` value or NULL gets its type from its context. `None` infers the types of the parameters instead.
@@ -159,7 +159,7 @@ impl<'a> Binder<'a> {
     fn bind_sort_keys(&self, keys: &mut Vec<SortExpr>, scope: &Scope<'_>) -> Result<()> {
         for key in &mut *keys {
             let bound_key = self.resolve_literal(self.bind(std::mem::take(&mut key.expr), scope)?, scope)?;
-            key.expr = self.make_comparable(bound_key, scope)?;
+            key.expr = self.make_comparable(self.count_text(bound_key, scope)?, scope)?;
         }
         // DataFusion's ordered aggregates panic on a repeated key.
         let mut earlier_keys = HashSet::new();
@@ -173,7 +173,17 @@ impl<'a> Binder<'a> {
         if scope.get_type(&key)? == Some(SqlType::Interval) {
             return refuse("grouping, DISTINCT or matching of intervals is not supported; use extract(epoch FROM x)");
         }
-        self.resolve_literal(key, scope)
+        self.count_text(self.resolve_literal(key, scope)?, scope)
+    }
+
+    /// An operator copies a key or an aggregate's argument for each row. A kernel counts that copy first.
+    fn count_text(&self, operand: Expr, scope: &Scope<'_>) -> Result<Expr> {
+        match scope.get_type(&operand)? {
+            Some(sql_type @ (SqlType::Text | SqlType::Bytea)) if operand.try_as_col().is_none() => {
+                self.call_kernel(Operation::Argument, vec![operand], sql_type.to_arrow())
+            }
+            _ => Ok(operand),
+        }
     }
 
     fn bind_distinct_on(&self, distinct: DistinctOn, scope: &Scope<'_>) -> Result<LogicalPlan> {

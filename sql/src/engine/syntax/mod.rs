@@ -1,12 +1,14 @@
 //! Admits only the syntax that has PostgreSQL's meaning, and replaces every function, operator and cast with a call
 //! of [`CALL_FUNCTION`], to which DataFusion's planner gives no meaning of its own.
 
+mod catalog;
 mod clauses;
 mod expressions;
 mod names;
 
 use std::ops::ControlFlow;
 
+pub use catalog::check_catalog_statement;
 use datafusion::sql::sqlparser::ast::{Expr, Query, Select, Statement, TableFactor, Value, VisitMut, VisitorMut};
 
 use crate::error::{Result, SqlError};
