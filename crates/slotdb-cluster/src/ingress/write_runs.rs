@@ -2,7 +2,7 @@
 //! other threads use, so both happen on the threads of the connections. See `journal/credits.md`.
 
 use slotdb_format::ids::Position;
-use slotdb_format::model::{Outcome, Route, Verdict};
+use slotdb_format::model::{Outcome, Route, Submission, Verdict};
 use slotdb_format::wire::{ClientResponse, EncodedSubmission};
 
 /// A validated submission.
@@ -14,11 +14,26 @@ pub struct ReceivedSubmission {
     pub(crate) checks_repeats: bool,
     /// It came in a [`slotdb_format::wire::ClientRequest::AbortUnstored`].
     pub is_never_stored: bool,
+    /// See [`slotdb_format::model::Operation::is_urgent`].
+    pub is_urgent: bool,
 }
 
 impl ReceivedSubmission {
     pub fn new(submission: EncodedSubmission, route: Route) -> Self {
-        Self { copy: submission.clone(), submission, route, checks_repeats: false, is_never_stored: false }
+        Self {
+            copy: submission.clone(),
+            submission,
+            route,
+            checks_repeats: false,
+            is_never_stored: false,
+            is_urgent: false,
+        }
+    }
+
+    /// `timeout_ms` is as in [`EncodedSubmission::with_timeout_ms`].
+    pub fn from_decoded(submission: &Submission, route: Route, timeout_ms: u32) -> Self {
+        let encoded = EncodedSubmission::from(submission).with_timeout_ms(timeout_ms);
+        Self { is_urgent: submission.intent.operation.is_urgent(), ..Self::new(encoded, route) }
     }
 
     /// With `checks_repeats`, each repeated verdict of the connection that shows any data is a [`crate::VerdictJob`].

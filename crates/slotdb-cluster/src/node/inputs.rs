@@ -6,7 +6,7 @@ use slotdb_format::ids::ConnectionId;
 use slotdb_format::model::Route;
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::{Instant, Now};
-use slotdb_format::wire::{ClientRequest, ClientResponse, EncodedSubmission};
+use slotdb_format::wire::{ClientRequest, ClientResponse};
 use slotdb_log::{LogError, WriterEvent};
 use slotdb_lsm::LoadError;
 use slotdb_txn::LoadedRecords;
@@ -130,18 +130,16 @@ impl Node {
         let (replica, effects) = (&mut self.replica, &mut self.effects);
         match request {
             ClientRequest::Submit { submission, route } => {
-                let submissions = vec![ReceivedSubmission::new((&*submission).into(), route)];
+                let submissions = vec![ReceivedSubmission::from_decoded(&submission, route, u32::MAX)];
                 self.ingress.handle_submissions(instant, (connection_id, false), submissions, replica, effects);
             }
             ClientRequest::SubmitWithTimeout { timeout_ms, route, submission } => {
-                let submission = EncodedSubmission::from(&*submission).with_timeout_ms(timeout_ms);
-                let submissions = vec![ReceivedSubmission::new(submission, route)];
+                let submissions = vec![ReceivedSubmission::from_decoded(&submission, route, timeout_ms)];
                 self.ingress.handle_submissions(instant, (connection_id, true), submissions, replica, effects);
             }
             ClientRequest::AbortUnstored { timeout_ms, submission } => {
-                let submission = EncodedSubmission::from(&*submission).with_timeout_ms(timeout_ms);
-                let abort =
-                    ReceivedSubmission { is_never_stored: true, ..ReceivedSubmission::new(submission, Route::Log) };
+                let mut abort = ReceivedSubmission::from_decoded(&submission, Route::Log, timeout_ms);
+                abort.is_never_stored = true;
                 self.ingress.handle_submissions(instant, (connection_id, true), vec![abort], replica, effects);
             }
             ClientRequest::Read { request_id, request } => {

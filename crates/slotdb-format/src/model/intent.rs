@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Insert, Name, Transaction};
+use super::{Insert, MutationKind, Name, Transaction};
 use crate::ids::{IntentId, Position, Sequence};
 use crate::writer_day::WriterDay;
 
@@ -83,6 +83,20 @@ impl Operation {
         match self {
             Self::Transaction(transaction) | Self::Attempt(transaction) => Some(transaction),
             _ => None,
+        }
+    }
+
+    /// Whether it does more than store rows that do not expire, as a hold or a confirmation does. Under overload, the
+    /// other writes, the *bulk* ones, wait first.
+    pub fn is_urgent(&self) -> bool {
+        let is_bulk = |kind: &MutationKind| {
+            matches!(kind, MutationKind::Create { ttl_ms: None, .. } | MutationKind::Put { ttl_ms: None, .. })
+        };
+        match self.get_transaction() {
+            Some(Transaction { checks, mutations, .. }) => {
+                !checks.is_empty() || !mutations.iter().all(|mutation| is_bulk(&mutation.kind))
+            }
+            None => !matches!(self, Self::Insert(_)),
         }
     }
 

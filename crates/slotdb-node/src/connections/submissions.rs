@@ -24,8 +24,8 @@ const FOREIGN_ID: &str = "using an id that its clients did not create; use that 
 const UNTAGGED_ID: &str = "using an id without the tag of a token, as clients before release 0.4.0 create; \
                            upgrade the client, and resolve such an id with a read-write token";
 
-/// The outer error is a malformed encoding, which closes the connection.
-type CheckResult = Result<Result<(), RequestError>, DecodeError>;
+/// Whether the submission is urgent. The outer error is a malformed encoding, which closes the connection.
+type CheckResult = Result<Result<bool, RequestError>, DecodeError>;
 
 #[derive(Default)]
 pub(super) struct CheckedSubmissions {
@@ -101,9 +101,10 @@ impl SubmissionChecker {
         self.decode_error.take().map_or_else(|| Ok(std::mem::take(&mut self.checked)), Err)
     }
 
-    fn record_result(&mut self, submission: ReceivedSubmission, result: CheckResult) {
+    fn record_result(&mut self, mut submission: ReceivedSubmission, result: CheckResult) {
         match result {
-            Ok(Ok(())) => {
+            Ok(Ok(is_urgent)) => {
+                submission.is_urgent = is_urgent;
                 self.checked.valid.push(submission.with_checked_repeats(self.caller.is_named()));
             }
             Ok(Err(error)) => self.checked.failed.push((submission.get_encoded().get_id(), error)),
@@ -134,7 +135,7 @@ fn check_encoded(submission: &EncodedSubmission, caller: &Caller, sample: Option
     if let (Ok(()), Some(sample)) = (&result, sample) {
         sample.record_operation(&decoded.intent.operation);
     }
-    Ok(result)
+    Ok(result.map(|()| decoded.intent.operation.is_urgent()))
 }
 
 fn check_submission(submission: &Submission, caller: &Caller) -> Result<(), RequestError> {
