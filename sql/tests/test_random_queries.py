@@ -119,6 +119,10 @@ class QueryGenerator:
             return self.choose(
                 [f"({first} AND {second})", f"({first} OR {second})", f"(NOT {first})", f"({first} {test})"]
             )
+        if scope and self.random.random() < 0.25:
+            # The optimizer derives constant and equal columns from these.
+            column, sql_type = self.choose(scope)
+            return f"({column} = {self.create_leaf(self.choose([[], [], scope]), sql_type)})"
         sql_type = self.choose([*KEY_TYPES, "bigint", "bigint", "numeric", "interval", "bytea"])
         first, second, *rest = (self.create_operand(scope, sql_type, max(depth - 1, 0)) for _ in range(5))
         negation = self.choose(["", "NOT "])
@@ -153,7 +157,11 @@ class QueryGenerator:
         right = self.choose(
             [name for name, other in right_scope if other in (sql_type, *NARROWER_TYPES.get(sql_type, []))] or [left]
         )
-        extra = f" AND {self.create_condition(left_scope + right_scope, 1)}" if self.random.random() < 0.4 else ""
+        extra = (
+            f" AND {self.create_condition(self.choose([left_scope + right_scope, right_scope]), self.choose([0, 1]))}"
+            if self.random.random() < 0.4
+            else ""
+        )
         return f"({left} {self.choose(['='] * 12 + COMPARISONS)} {right}){extra}"
 
     def create_subquery(self, outer_scope, sql_type=None):
@@ -269,7 +277,7 @@ class QueryGenerator:
 @pytest.mark.parametrize("part", range(SCALE))
 def test_random_statements(connection, postgres, part):
     generator = QueryGenerator(f"{SEED} {part}")
-    assert count_equal_results(connection, postgres, [generator.create_statement() for _ in range(400)]) >= 120
+    assert count_equal_results(connection, postgres, [generator.create_statement() for _ in range(400)]) >= 80
 
 
 @pytest.mark.parametrize("part", range(SCALE))

@@ -4,7 +4,7 @@
 //! [`ParsedStatement`] admits, DataFusion's check of the plan, and a runtime without object stores or temporary files.
 
 mod binder;
-mod memory;
+mod boundary;
 mod optimizer;
 mod output;
 mod statement;
@@ -180,7 +180,6 @@ impl QueryPlan {
 
     pub async fn execute(self, parameters: &[ScalarValue]) -> Result<QueryOutput> {
         let plan = self.state.create_physical_plan(&self.bind_parameters(parameters)?).await?;
-        let plan = memory::count_repeated_text(plan)?;
         let (schema, batches) = (plan.schema(), execute_stream(plan, self.state.task_ctx())?);
         Ok(QueryOutput { schema, batches: batches.map_err(SqlError::from).boxed() })
     }

@@ -8,7 +8,13 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
+use datafusion::physical_optimizer::ensure_requirements::EnsureRequirements;
+use datafusion::physical_optimizer::join_selection::JoinSelection;
+use datafusion::physical_optimizer::output_requirements::OutputRequirements;
+use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
+
+use super::boundary::InsertBoundaries;
 
 /// Only what runs a subquery or a join, or limits a scan. The simplifier, for one, loses NULLs.
 const LOGICAL_RULES: [&str; 9] = [
@@ -28,11 +34,17 @@ pub fn list_logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
     rules.map(|rule| if rule.name() == FilterPushdown.name() { Arc::new(FilterPushdown) } else { rule }).collect()
 }
 
+/// Only what makes a plan runnable and parallel. The pushdown of filters, for one, confuses `a.id` with `b.id`.
 pub fn list_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    let mut rules = PhysicalOptimizer::new().rules;
-    // It matches a join's columns by name, and so can filter `a.id` in place of `b.id`. No scan here uses its filters.
-    rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
-    rules
+    vec![
+        Arc::new(InsertBoundaries),
+        Arc::new(OutputRequirements::new_add_mode()),
+        Arc::new(JoinSelection::new()),
+        Arc::new(EnsureRequirements::new()),
+        Arc::new(OutputRequirements::new_remove_mode()),
+        Arc::new(EnsureCooperative::new()),
+        Arc::new(SanityCheckPlan::new()),
+    ]
 }
 
 /// Leaves a filter above an aggregate that makes a row even of an empty input.

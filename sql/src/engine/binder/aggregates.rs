@@ -30,6 +30,10 @@ impl Binder<'_> {
         }
         parameters.filter = self.bind_filter(parameters.filter.take(), scope)?;
         self.bind_sort_keys(&mut parameters.order_by, scope)?;
+        // PostgreSQL removes duplicates by sorting.
+        if parameters.distinct && parameters.order_by.is_empty() && call.func.name() == "string_agg" {
+            parameters.order_by.push(self.copy_operand(&parameters.args[0])?.sort(true, false));
+        }
         Ok(Expr::AggregateFunction(call))
     }
 

@@ -5,6 +5,7 @@ mod catalog;
 mod clauses;
 mod expressions;
 mod names;
+mod with_queries;
 
 use std::ops::ControlFlow;
 
@@ -22,7 +23,10 @@ pub const SUMMAND_FUNCTION: &str = "(summand)";
 pub fn rewrite_statement(statement: &mut Statement) -> Result<()> {
     match statement {
         Statement::Explain { statement, .. } => rewrite_statement(statement),
-        Statement::Query(query) => query.visit(&mut Rewriter).break_value().map_or(Ok(()), Err),
+        Statement::Query(query) => {
+            with_queries::check_repeated_uses(query)?;
+            query.visit(&mut Rewriter).break_value().map_or(Ok(()), Err)
+        }
         _ => Ok(()),
     }
 }

@@ -91,6 +91,10 @@ fn resolve_key(select: &Select, key: &mut Expr) -> Result<()> {
         *key = (**operand).clone();
     }
     let Expr::Identifier(name) = key else { return check_alias_uses(select, key) };
+    let differs_in_case = |other: String| other != name.value && other.eq_ignore_ascii_case(&name.value);
+    let is_unclear =
+        name.quote_style.is_none() && select.projection.iter().filter_map(find_item_name).any(differs_in_case);
+    refuse_if(is_unclear, &format!("{name} differs from the name of an output column only in case; quote it"))?;
     let mut items = select.projection.iter().filter(|item| find_item_name(item).as_ref() == Some(&name.value));
     let (item, is_ambiguous) = (items.next(), items.next().is_some());
     refuse_if(is_ambiguous, &format!("several output columns are named {name}; rename them with AS"))?;
