@@ -230,6 +230,52 @@ tests:
             exp_annotations: {summary: "a cannot reach a zonal bucket."}
   - interval: 1m
     input_series:
+      - {series: 'slotdb_role{instance="a",job="slotdb",role="leader"}', values: 0+0x30}
+      - {series: 'slotdb_mirror_serving{instance="a",job="slotdb"}', values: 1+0x30}
+    alert_rule_test: [{alertname: SlotdbNoLeader, eval_time: 20m, exp_alerts: []}]
+  - interval: 1m
+    input_series:
+      - {series: 'slotdb_mirror_lag_seconds{instance="a",job="slotdb"}', values: 0.2+0x30}
+    alert_rule_test: [{alertname: SlotdbMirrorLagging, eval_time: 20m, exp_alerts: []}]
+  - interval: 1m
+    input_series:
+      - {series: 'slotdb_mirror_lag_seconds{instance="a",job="slotdb"}', values: 0+60x30}
+    alert_rule_test:
+      - alertname: SlotdbMirrorLagging
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: slotdb, severity: critical}
+            exp_annotations: {summary: "The mirror is over 5 s behind, and a loss of the region would lose those writes."}
+  - interval: 1m
+    input_series:
+      - {series: 'slotdb_mirror_failing{instance="a",job="slotdb"}', values: 0+0x30}
+    alert_rule_test: [{alertname: SlotdbMirrorFailing, eval_time: 20m, exp_alerts: []}]
+  - interval: 1m
+    input_series:
+      - {series: 'slotdb_mirror_failing{instance="a",job="slotdb"}', values: 1+0x30}
+    alert_rule_test:
+      - alertname: SlotdbMirrorFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: a, job: slotdb, severity: warning}
+            exp_annotations: {summary: "a cannot use the mirror. Run slotdb mirror status."}
+  - interval: 1m
+    input_series:
+      - {series: 'slotdb_mirror_checkpoint_position{instance="a",job="slotdb"}', values: 0+100x30}
+      - {series: 'slotdb_mirror_position{instance="a",job="slotdb"}', values: 50+100x30}
+    alert_rule_test: [{alertname: SlotdbMirrorWithoutCheckpoints, eval_time: 20m, exp_alerts: []}]
+  - interval: 1m
+    input_series:
+      - {series: 'slotdb_mirror_checkpoint_position{instance="a",job="slotdb"}', values: 0+0x30}
+      - {series: 'slotdb_mirror_position{instance="a",job="slotdb"}', values: 50+100x30}
+    alert_rule_test:
+      - alertname: SlotdbMirrorWithoutCheckpoints
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: a, job: slotdb, severity: warning}
+            exp_annotations: {summary: "No node writes the mirror's checkpoints, so a promotion gets slower and no purge finishes."}
+  - interval: 1m
+    input_series:
       - {series: 'slotdb_certificate_expiry_timestamp_seconds{instance="a",job="slotdb"}', values: 1296000+0x30}
     alert_rule_test: [{alertname: SlotdbCertificateExpiring, eval_time: 20m, exp_alerts: []}]
   - interval: 1m

@@ -9,7 +9,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
       - alert: SlotdbNoLeader
-        expr: sum by (job) (slotdb_role{role="leader"}) == 0
+        expr: sum by (job) (slotdb_role{role="leader"} unless on (job, instance) slotdb_mirror_serving == 1) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -96,6 +96,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot reach a zonal bucket."
+      - alert: SlotdbMirrorLagging
+        expr: min by (job) (slotdb_mirror_lag_seconds) > 5
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The mirror is over 5 s behind, and a loss of the region would lose those writes."
+      - alert: SlotdbMirrorFailing
+        expr: slotdb_mirror_failing == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the mirror. Run slotdb mirror status."
+      - alert: SlotdbMirrorWithoutCheckpoints
+        expr: changes(slotdb_mirror_checkpoint_position[10m]) == 0 and slotdb_mirror_position > slotdb_mirror_checkpoint_position
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No node writes the mirror's checkpoints, so a promotion gets slower and no purge finishes."
       - alert: SlotdbCertificateExpiring
         expr: slotdb_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

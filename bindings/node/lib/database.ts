@@ -198,6 +198,11 @@ export class Database {
     return executeCall(this.#native, "wait_until_folded");
   }
 
+  /** Waits until the database's mirror has every entry up to `position`, so that a promotion keeps them. */
+  async waitUntilMirrored(position: number): Promise<void> {
+    await executeCall(this.#native, { wait_until_mirrored: position });
+  }
+
   /** Succeeds without effect if the table exists with the same options. Returns the position. */
   async createTable(table: string, options: { direct?: boolean } = {}): Promise<number> {
     const { direct = false } = wire.validateOptions(options, "direct");
@@ -335,6 +340,7 @@ limitArguments(Database.prototype, {
   splitRanges: 3,
   transaction: 1,
   waitUntilFolded: 0,
+  waitUntilMirrored: 1,
   watch: 2,
   withOptions: 1,
 });

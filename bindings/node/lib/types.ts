@@ -13,7 +13,7 @@ export type Operator = "==" | "!=" | "<" | "<=" | ">" | ">=";
 /** Settings of one handle. */
 export interface Options {
   /** The default is `"strong"`. */
-  consistency?: "strong" | "strong_snapshot" | "local" | { atPosition: number } | { atTimeMs: number };
+  consistency?: "strong" | "strong_snapshot" | "local" | "stale" | { atPosition: number } | { atTimeMs: number };
   minPosition?: number;
   /** The limit for each request, including its resends. The default is 10,000. */
   timeoutMs?: number;

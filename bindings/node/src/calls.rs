@@ -27,6 +27,7 @@ pub enum DatabaseCall {
     ResolveKey(String),
     LookupKey(String),
     WaitUntilFolded,
+    WaitUntilMirrored(Position),
     CreateTable { table: String, direct: bool },
     CreateIndex { table: String, name: String, paths: Vec<String>, unique: bool },
     DropTable { table: String },
@@ -75,6 +76,7 @@ impl DatabaseCall {
             Self::ResolveKey(key) => encode_json(JsonVerdict::from(database.resolve_key(&key).await?)),
             Self::LookupKey(key) => encode_json(database.lookup_key(&key).await?.map(JsonVerdict::from)),
             Self::WaitUntilFolded => encode_json(database.wait_until_folded().await?),
+            Self::WaitUntilMirrored(position) => database.wait_until_mirrored(position).await.and_then(encode_json),
             Self::CreateTable { table, direct } => {
                 encode_json(database.create_table(&table, TableOptions { direct }).await?)
             }
@@ -240,6 +242,7 @@ enum ConsistencyOption {
     #[serde(rename = "strong_snapshot")]
     StrongSnapshot,
     Local,
+    Stale,
     AtPosition(Position),
     AtTimeMs(Timestamp),
 }
@@ -259,6 +262,7 @@ impl HandleOptions {
                 ConsistencyOption::Strong => Consistency::Strong,
                 ConsistencyOption::StrongSnapshot => Consistency::StrongSnapshot,
                 ConsistencyOption::Local => Consistency::Local,
+                ConsistencyOption::Stale => Consistency::Stale,
                 ConsistencyOption::AtPosition(position) => Consistency::AtPosition(position),
                 ConsistencyOption::AtTimeMs(time) => Consistency::AtTime(time),
             });

@@ -164,13 +164,14 @@ pub fn parse_consistency(
         (None, None, None) => Ok(None),
         (Some("strong"), None, None) => Ok(Some(Consistency::Strong)),
         (Some("strong_snapshot"), None, None) => Ok(Some(Consistency::StrongSnapshot)),
+        (Some("stale"), None, None) => Ok(Some(Consistency::Stale)),
         (Some("local"), None, None) => Ok(Some(Consistency::Local)),
         (None, Some(position), None) => {
             Ok(Some(Consistency::AtPosition(Position(parse_unsigned("at_position", position)?))))
         }
         (None, None, Some(time_ms)) => Ok(Some(Consistency::AtTime(Timestamp(parse_unsigned("at_time_ms", time_ms)?)))),
         (Some(name), None, None) => Err(create_input_error(format!(
-            "consistency must be \"strong\", \"strong_snapshot\" or \"local\", not {name:?}"
+            "consistency must be \"strong\", \"strong_snapshot\", \"local\" or \"stale\", not {name:?}"
         ))),
         _ => Err(create_input_error("give only one of consistency, at_position and at_time_ms")),
     }

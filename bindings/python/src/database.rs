@@ -186,6 +186,11 @@ impl Database {
         self.create_operation(|database| async move { database.wait_until_folded().await })
     }
 
+    fn wait_until_mirrored(&self, position: &Bound<'_, PyAny>) -> PyResult<Operation> {
+        let position = slotdb::Position(parse_unsigned("position", position)?);
+        Ok(self.create_operation(move |database| async move { database.wait_until_mirrored(position).await }))
+    }
+
     fn create_table(&self, table: String, direct: bool) -> Operation {
         self.create_operation(|database| async move { database.create_table(&table, TableOptions { direct }).await })
     }

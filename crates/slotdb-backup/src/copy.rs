@@ -66,7 +66,9 @@ pub(super) struct DatabaseCopy<'a> {
     /// The source's object `database` at the start of the run.
     source_id: Option<Bytes>,
     /// The id of the destination's database.
-    copy_id: DatabaseId,
+    pub copy_id: DatabaseId,
+    /// The copy's log continues with that of its source.
+    pub is_mirror: bool,
     verified_tables: tokio::sync::Mutex<HashSet<TableName>>,
     copied_paths: Mutex<HashSet<String>>,
     copied_bytes: Mutex<u64>,
@@ -129,6 +131,7 @@ impl<'a> DatabaseCopy<'a> {
             floor_condition,
             source_id,
             copy_id,
+            is_mirror: false,
             verified_tables,
             copied_paths,
             copied_bytes,
@@ -244,7 +247,10 @@ impl<'a> DatabaseCopy<'a> {
 
     /// Makes `record`, which [`Self::verify_record`] has accepted, the copy's newest checkpoint.
     pub async fn publish_checkpoint(&self, record: CheckpointRecord) -> Result<CopySummary, StorageError> {
-        let cursor = LogCursor { head: record.cursor.head, ..LogCursor::default() };
+        let cursor = match self.is_mirror {
+            true => slotdb_mirror::create_seed_cursor(&record.cursor),
+            false => LogCursor { head: record.cursor.head, ..LogCursor::default() },
+        };
         let record = CheckpointRecord {
             cursor,
             collected_below: SlotNumber(0),

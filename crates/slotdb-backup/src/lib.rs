@@ -1,4 +1,4 @@
-//! Operator tasks that work on the bucket alone. Except for a seal, they only read their source, which may be live.
+//! Operator tasks that work on the bucket alone. Except for a seal and a promotion, they only read their source, which may be live.
 
 mod backup;
 mod copy;
@@ -10,6 +10,7 @@ mod increment;
 mod legacy_clock;
 mod log;
 mod log_goal;
+mod mirror;
 mod restore;
 mod restore_time;
 mod retry;
@@ -24,6 +25,7 @@ pub use increment::extend_backup;
 pub use legacy_clock::read_legacy_clock;
 pub use log::{LogEntry, scan_log};
 pub use log_goal::find_log_goal;
+pub use mirror::{list_unfolded_inserts, promote_database, read_mirror_setting, read_promotion, seed_mirror};
 pub use restore::{cut_over_database, restore_database};
 pub use seal::{check_sealable, seal_database, validate_seal};
 pub use slotdb_format::log::LogPoint;

@@ -7,13 +7,12 @@
 use std::future::ready;
 
 use futures::TryStreamExt;
-use slotdb_checkpoint::{
-    BatchFilter, CheckpointRecord, PurgeProgress, REPLAY_STEP_BYTES, RetainedHistory, StorageError, require_floor,
-};
+use slotdb_checkpoint::{BatchFilter, CheckpointRecord, PurgeProgress, REPLAY_STEP_BYTES, StorageError, require_floor};
 use slotdb_format::ids::Position;
 use slotdb_format::log::LogPoint;
 use slotdb_history::UncopiedBatches;
 use slotdb_lsm::compaction::TreeConfig;
+use slotdb_mirror::{draw_start_position, restart_history};
 use tokio::sync::OnceCell;
 
 use super::copy::{CopySummary, DatabaseCopy};
@@ -23,9 +22,6 @@ use super::restore_time::check_restore_time;
 use super::retry::CheckpointChoice;
 use super::scan::create_scanner;
 use slotdb_store::{ObjectClient, StorageConfig, create_table_cache, start_engine};
-
-/// Positions stay below this, so that JavaScript and JSON tools read them exactly.
-const POSITION_LIMIT: u64 = 1 << 53;
 
 /// Writes the state of `source` at `point` into the empty `destination`. It includes the verdicts and idempotency
 /// keys up to `point`, and nothing from the inbox. Without a `point` it has every write that was acknowledged before the call.
@@ -84,23 +80,17 @@ async fn finish_restore(
     unconfirmed_after: Option<Position>,
 ) -> Result<CopySummary, StorageError> {
     let source_position = record.cursor.head.position;
-    record.cursor.head.position = draw_start_position(source_position);
+    record.cursor.head.position = draw_start_position(source_position, rand::random_range);
+    std::sync::Arc::make_mut(&mut record.catalog).skip_positions(source_position..record.cursor.head.position);
     // The source's erasure may be unfinished, and must continue even if the new database gets no write.
     record.engine.next_due_at = Some(record.cursor.head.time);
     Ok(CopySummary { source_position, unconfirmed_after, ..copy.finish(record).await? })
 }
 
-/// The gap is random, so that two restores of one source do not share positions either. It is 2^40 to 2^44 after a small
-/// `source_position`, and shrinks with the remaining positions, so that no chain of restores exhausts them.
-fn draw_start_position(source_position: Position) -> Position {
-    let max_gap = POSITION_LIMIT.saturating_sub(source_position.0) / 512;
-    source_position + rand::random_range(max_gap / 16..=max_gap)
-}
-
 /// Writes the tables of the state at `point` and returns its checkpoint, and [`CopySummary::unconfirmed_after`].
 /// `start_copy` is awaited after the first step of the replay, so that a bad `point` is refused before anything is written.
 /// `progress` is the source's before the first attempt, whose tables stay in `destination` until it collects them.
-async fn write_state<'a, 'b: 'a>(
+pub(super) async fn write_state<'a, 'b: 'a>(
     source: &ObjectClient,
     destination: &ObjectClient,
     newest: CheckpointRecord,
@@ -113,9 +103,7 @@ async fn write_state<'a, 'b: 'a>(
     // A purge that the checkpoint has not finished starts again in the new database. A purge's base records no
     // progress, but every checkpoint that is retained after a purge is free of its values.
     let erased_position = if progress.is_collecting() { progress.position } else { progress.finished_position };
-    let position = erased_position.min(record.catalog.get_purge_position());
-    let purge = PurgeProgress { position, finished_position: position, ..PurgeProgress::default() };
-    record.history = RetainedHistory { purge, ..RetainedHistory::default() };
+    restart_history(&mut record, erased_position);
     let scanner = create_scanner(source, newest.clone(), record.cursor.head, UncopiedBatches::Include);
     let mut scanner = scanner.with_filter(BatchFilter { end: point, ..BatchFilter::default() });
     // Returns the batches, and whether they are the last.

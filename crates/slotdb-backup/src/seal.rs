@@ -82,6 +82,11 @@ pub async fn check_sealable(client: &ObjectClient) -> Result<Option<DatabaseSeal
     // A log that grows has no seal, but it may have been upgraded since its newest checkpoint.
     let tail = read_tail(client, |cursor| cursor.get_claim_format_version() >= Some(FORMAT_VERSION)).await?;
     let seal = tail.get_seal().map(|(_, seal)| seal.clone());
+    if tail.get_cursor().get_role().mode != slotdb_format::log::EpochMode::Async {
+        let message =
+            "the database is a mirror, which accepts no writes; `slotdb mirror remove` on its primary retires it";
+        return Err(StorageError::InvalidArgument(message.to_owned()));
+    }
     if seal.is_none() && tail.get_cursor().get_claim_format_version().is_some_and(|version| version < FORMAT_VERSION) {
         return Err(StorageError::InvalidArgument(format!(
             "the last leader was of a release that cannot read a seal of format {FORMAT_VERSION}; upgrade the nodes \

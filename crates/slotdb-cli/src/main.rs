@@ -11,6 +11,7 @@ mod doctor;
 mod environment;
 mod logging;
 mod maintenance;
+mod mirror;
 mod server;
 
 use std::future::Future;
@@ -51,6 +52,9 @@ enum Command {
     Data(data::DataCommand),
     #[command(flatten)]
     Maintenance(maintenance::MaintenanceCommand),
+    /// Keep a copy of the database in another region.
+    #[command(subcommand)]
+    Mirror(mirror::MirrorCommand),
     Emulator(slotdb_emulator::EmulatorArgs),
     /// Run benchmarks and the history checker.
     #[command(subcommand)]
@@ -84,6 +88,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Security(command) => server::run_security(command)?,
         Command::Data(command) => return block_on(data::run_data_command(command))?,
         Command::Maintenance(command) => return maintenance::run_maintenance_command(command),
+        Command::Mirror(command) => return mirror::run_mirror_command(command),
         Command::Emulator(args) => block_on(slotdb_emulator::run_emulator(args))??,
         Command::Bench(BenchCommand::Tool(command)) => slotdb_bench::run_bench(*command)?,
         Command::Bench(BenchCommand::Node(args)) => server::run_bench_node(*args)?,

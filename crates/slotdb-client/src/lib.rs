@@ -157,7 +157,9 @@ impl Client {
         let is_held =
             matches!(&body, Body::Write(write) if self.unfolded.is_too_large_to_attach(write.newest_unfolded));
         let is_held_read = match &body {
-            Body::Read { request, selects_unfolded: true } if request.consistency != Consistency::Local => {
+            Body::Read { request, selects_unfolded: true }
+                if !matches!(request.consistency, Consistency::Local | Consistency::Stale) =>
+            {
                 self.unfolded.hold_read(self.next_request_id, &request.query, request.consistency)
             }
             _ => false,
@@ -456,7 +458,7 @@ impl Client {
                 request.min_position = request.min_position.max(self.last_position);
                 request.timeouts = read_timeouts;
                 let mut attached_bytes = 0;
-                if *selects_unfolded && request.consistency == Consistency::Local {
+                if *selects_unfolded && matches!(request.consistency, Consistency::Local | Consistency::Stale) {
                     request.unfolded = self.unfolded.select_for_read(&request.query);
                     attached_bytes = get_encoded_size(&request.unfolded);
                 }

@@ -166,6 +166,7 @@ impl UnfoldedInserts {
             | Query::KeyErasure { .. }
             | Query::Retention
             | Query::PurgeCheck { .. }
+            | Query::Mirror { .. }
             | Query::WrittenHeads
             | Query::IsCommitted { .. }
             | Query::SplitKeys { .. }

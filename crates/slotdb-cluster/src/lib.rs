@@ -10,6 +10,7 @@ mod follower;
 mod inbox;
 mod ingress;
 mod leader;
+mod mirror;
 mod node;
 mod placement;
 mod reads;
@@ -19,6 +20,7 @@ mod tests;
 pub mod wire;
 
 pub use ingress::write_runs::{CommittedRun, ReceivedSubmission};
+pub use mirror::io::{MirrorInput, MirrorOutput};
 pub use node::Node;
 pub use node::config::{NodeConfig, NodeTuning};
 pub use node::io::{CloseCause, Input, OperationId, Output, PeerLink};

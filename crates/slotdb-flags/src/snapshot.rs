@@ -10,6 +10,9 @@ pub struct SnapshotArgs {
     /// Read the node's own state, which is at most 300 ms old.
     #[arg(long)]
     local: bool,
+    /// Read the node's own state, whatever its age. The nodes of a mirror need it.
+    #[arg(long)]
+    stale: bool,
     /// Read as of this retained position.
     #[arg(long, value_name = "POSITION")]
     pub at_position: Option<u64>,
@@ -27,6 +30,7 @@ impl SnapshotArgs {
         match (self.at_position, self.at_time) {
             (Some(position), _) => Consistency::AtPosition(Position(position)),
             (_, Some(time)) => Consistency::AtTime(convert_time(time)),
+            _ if self.stale => Consistency::Stale,
             _ if self.local => Consistency::Local,
             _ => Consistency::Strong,
         }

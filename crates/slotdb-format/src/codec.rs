@@ -37,6 +37,7 @@ pub enum ObjectKind {
     Archive = 8,
     DirectPath = 9,
     TimeLags = 10,
+    Witness = 14,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]

@@ -153,6 +153,17 @@ pub enum PlantedBug {
     ForgetInvalidTimes,
     /// Only a log time that is behind real time makes a time invalid.
     AcceptTimeWhileAhead,
+    /// A leader copies its batches to the mirror before they have committed.
+    MirrorCopiesUncommitted,
+    /// A copier continues after a promotion, and its epoch follows one of a later view.
+    MirrorCopyIgnoresView,
+    /// The witness is replaced without its `If-Match`.
+    WitnessOverwritten,
+    PromoteWithoutWitness,
+    /// A node serves after its start or a pause without having read the witness.
+    ServeBeforeWitnessRead,
+    /// A batch counts as mirrored once its slot has started.
+    MirroredBeforeCopyCommits,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

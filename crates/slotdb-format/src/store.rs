@@ -89,6 +89,8 @@ pub enum ObjectName {
         epoch_id: EpochId,
         slot_number: SlotNumber,
     },
+    /// In the prefix of a mirror. See [`crate::stored::witness`].
+    Witness,
 }
 
 /// The epoch and the number in the path of a zonal slot.
@@ -117,6 +119,7 @@ impl fmt::Display for ObjectName {
             Self::ResumeSlot => formatter.write_str("resume-slot"),
             Self::TimeLags => formatter.write_str(crate::legacy::clock::TIME_LAGS_PATH),
             Self::DirectPath => formatter.write_str("direct-path"),
+            Self::Witness => formatter.write_str("witness"),
             Self::Floor => formatter.write_str("floor"),
         }
     }

@@ -41,6 +41,7 @@ impl KeyFilter {
             | Query::KeyErasure { .. }
             | Query::Retention
             | Query::PurgeCheck { .. }
+            | Query::Mirror { .. }
             | Query::WrittenHeads
             | Query::IsCommitted { .. }
             | Query::SplitKeys { .. }

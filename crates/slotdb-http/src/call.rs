@@ -174,8 +174,9 @@ impl Call {
             (None | Some("strong"), _, (None, None)) => Consistency::Strong,
             (Some("strong_snapshot"), _, (None, None)) => Consistency::StrongSnapshot,
             (Some("local"), _, (None, None)) => Consistency::Local,
+            (Some("stale"), _, (None, None)) => Consistency::Stale,
             (Some(_), _, (None, None)) => {
-                return Err(ApiError::for_invalid_input("consistency must be strong, strong_snapshot or local"));
+                return Err(ApiError::for_invalid_input("consistency must be strong, strong_snapshot, local or stale"));
             }
             (None, None, (Some(position), None)) => Consistency::AtPosition(Position(position)),
             (None, None, (None, Some(time_ms))) => Consistency::AtTime(Timestamp(time_ms)),

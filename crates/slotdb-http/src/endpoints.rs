@@ -21,7 +21,7 @@ use crate::access::{check_access, create_invalid_token_error, end_on_revocation}
 use crate::call::{Call, CallResult, IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH, LAST_EVENT_ID, discard_body};
 use crate::context::Context;
 use crate::error::ApiError;
-use crate::handlers::{operations, read, schema, watch, write};
+use crate::handlers::{mirror, operations, read, schema, watch, write};
 use crate::identity::{check_expected_database, check_serving};
 use crate::request_log::OperationName;
 
@@ -39,7 +39,7 @@ struct Endpoint {
 
 impl Endpoint {
     fn takes_body(&self) -> bool {
-        ![Method::GET, Method::DELETE].contains(&self.method) && self.path != "/v1/wait-until-folded"
+        ![Method::GET, Method::DELETE].contains(&self.method) && !self.path.starts_with("/v1/wait-until-")
     }
 }
 
@@ -108,6 +108,8 @@ define_endpoints! {
     POST "/v1/resolve" => write::resolve_outcome, Some(ReadWrite), TIMEOUT, &[];
     GET "/v1/verdict" => write::lookup_key, Some(ReadOnly), &["timeout_ms", "consistency", "min_position", "idempotency_key"], &[];
     POST "/v1/wait-until-folded" => write::wait_until_folded, Some(ReadWrite), TIMEOUT, &[];
+    POST "/v1/wait-until-mirrored" => mirror::wait_until_mirrored, Some(ReadOnly), &["timeout_ms", "position"], &[];
+    GET "/v1/mirror" => mirror::get_mirror_status, Some(ReadOnly), TIMEOUT, &[];
     GET "/v1/conflicts" => read::list_conflicts, Some(ReadOnly), CONFLICTS, &[];
 }
 

@@ -8,6 +8,7 @@ use prometheus::{
     Gauge, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, PullingGauge,
     Registry, TextEncoder,
 };
+use slotdb::model::MirrorStatus;
 use slotdb::{FlowStatus, NodeRole, NodeStatus, ZonalBucketStatus, ZonalNodeStatus};
 use slotdb_node::{LATENCY_BUCKETS_SECONDS, NodeHandle};
 
@@ -72,6 +73,7 @@ impl Metrics {
         let mut families = convert_status(status)?.gather();
         families.extend(convert_flow_status(node.get_flow_status())?.gather());
         families.extend(convert_zonal_status(&node.get_zonal_status())?.gather());
+        families.extend(convert_mirror_status(node.get_mirror_status())?.gather());
         families.extend(node.gather_statistics()?);
         families.extend(self.registry.gather());
         TextEncoder::new().encode_to_string(&families)
@@ -170,6 +172,30 @@ fn convert_zonal_status(status: &ZonalNodeStatus) -> prometheus::Result<Registry
     register_counter("put_bytes_total", "Bytes written to the zonal bucket", |bucket| bucket.put_bytes)?;
     register_counter("gets_total", "GET requests to the zonal bucket", |bucket| bucket.get_count)?;
     register_counter("errors_total", "Failed requests to the zonal bucket", |bucket| bucket.error_count)?;
+    Ok(registry)
+}
+
+/// Empty for a database that has no mirror, and is none.
+fn convert_mirror_status(status: MirrorStatus) -> prometheus::Result<Registry> {
+    let registry = Registry::new_custom(Some("slotdb_mirror".to_owned()), None)?;
+    let gauges = match status {
+        MirrorStatus::Absent => Vec::new(),
+        MirrorStatus::Primary(status) => vec![
+            ("lag_seconds", "The age of the oldest commit that the mirror lacks", status.lag_ms as f64 / 1e3),
+            ("position", "The last position that the mirror has", status.mirrored_position.0 as f64),
+            (
+                "checkpoint_position",
+                "The position of the mirror's newest checkpoint",
+                status.checkpoint_position.0 as f64,
+            ),
+            ("failing", "1 while the node or its leader cannot use the mirror", status.error.is_some().into()),
+            ("serving", "1 on a node of a mirror", 0.0),
+        ],
+        MirrorStatus::Mirror { .. } => vec![("serving", "1 on a node of a mirror", 1.0)],
+    };
+    for (name, help, value) in gauges {
+        register_metric(&registry, Gauge::new(name, help)?)?.set(value);
+    }
     Ok(registry)
 }
 

@@ -24,4 +24,7 @@ pub enum LogError {
          to 0.4.0 first, or stop them all"
     )]
     OlderRelease,
+    /// Not damage: a primary, a mirror and a promotion each continue only some epochs.
+    #[error("the log's last epoch has the mode {0:?}, which this process may not continue")]
+    WrongMode(slotdb_format::log::EpochMode),
 }

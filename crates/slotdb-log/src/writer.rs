@@ -14,7 +14,7 @@ use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::MAX_FORMAT_VERSION;
 use slotdb_format::ids::{EpochId, SlotNumber};
 use slotdb_format::log::{
-    CompressedEntries, EncodedBatch, EpochHeader, LiveEpoch, LogCursor, LogHead, SealedBatch, Slot,
+    CompressedEntries, EncodedBatch, EpochHeader, EpochRole, LiveEpoch, LogCursor, LogHead, SealedBatch, Slot,
 };
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{StoreRequest, StoreResponse};
@@ -28,6 +28,7 @@ use crate::zonal::{COPY_WINDOW, ZonalPolicy, ZonalWriter};
 /// What a candidate puts in its claim.
 pub(crate) struct ClaimContents {
     pub epoch_id: EpochId,
+    pub role: EpochRole,
     pub predecessor: Option<EpochId>,
     pub start: LogHead,
     /// The predecessor's batches that the candidate has applied, but does not know to be in the regional log.
@@ -66,6 +67,7 @@ pub struct LogWriter {
 impl LogWriter {
     pub(crate) fn new(now: Instant, policy: SlotPolicy, contents: ClaimContents) -> Self {
         let ClaimContents {
+            role,
             epoch_id,
             predecessor,
             start,
@@ -85,6 +87,7 @@ impl LogWriter {
             format_version: MAX_FORMAT_VERSION,
             predecessor,
             zonal: zonal_policy.map(|zonal_policy| zonal_policy.quorum),
+            role,
             batches: uncopied.into_iter().chain(inherited.iter().map(|batch| batch.encoded.clone())).collect(),
         };
         let (mut stream, mut tracker) = (SlotStream::new(policy, slot_number), CommitTracker::new(start, slot_number));
@@ -236,8 +239,26 @@ impl LogWriter {
     }
 
     fn start_copy_slot(&mut self, now: Instant) {
-        let batches = self.zonal.iter_mut().flat_map(|zonal| zonal.copy.take_slot_batches(now));
-        let batches: Vec<_> = batches.map(|batch| self.tracker.append_batch(now, batch)).collect();
+        let batches = self.zonal.as_mut().map(|zonal| zonal.copy.take_slot_batches(now));
+        self.start_unpaced_slot(now, batches.unwrap_or_default());
+    }
+
+    /// Whether [`Self::start_mirror_slot`] may be called.
+    pub fn may_start_mirror_slot(&self) -> bool {
+        self.is_active() && self.stream.is_window_open()
+    }
+
+    /// Starts a slot with copies of another log's committed `batches`, which follow the written head.
+    pub fn start_mirror_slot(&mut self, now: Instant, batches: &[SealedBatch]) {
+        assert!(self.may_start_mirror_slot(), "epoch {:?} may start no slot", self.epoch.id);
+        let copies = batches.iter().scan(self.get_written_head(), |head, batch| {
+            Some(batch.reseal(self.epoch.id, *head)).inspect(|copy| *head = copy.get_head())
+        });
+        self.start_unpaced_slot(now, copies.collect());
+    }
+
+    fn start_unpaced_slot(&mut self, now: Instant, batches: Vec<SealedBatch>) {
+        let batches: Vec<_> = batches.into_iter().map(|batch| self.tracker.append_batch(now, batch)).collect();
         self.tracker.record_slot(self.stream.get_next_slot(), &batches);
         self.stream.start_unpaced_slot(
             now,

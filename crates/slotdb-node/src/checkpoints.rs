@@ -56,7 +56,10 @@ impl Checkpoints {
             let timeout = request.timeouts.total;
             let read = async {
                 let result = match request.query {
-                    Query::Retention => service.read_retention(&end).await,
+                    Query::Retention => service
+                        .read_retention(&end)
+                        .await
+                        .map(|response| crate::mirror::limit_erasure(&context, response)),
                     Query::KeyErasure { position } => service.check_key_erasure(position).await,
                     _ => service.read_retained_history(request, &end).await,
                 };

@@ -53,6 +53,8 @@ pub struct Context {
     pub older_format: Mutex<Option<OlderFormat>>,
     pub has_rebuilding_index: AtomicBool,
     pub flow_status: Mutex<FlowStatus>,
+    /// See `Node::get_mirror_status`.
+    pub mirror_status: Mutex<slotdb_format::model::MirrorStatus>,
     /// Tasks that deliver outputs. They get a short time to finish after the node's thread has ended.
     pub output_tasks: TaskTracker,
     /// Ends every task.
@@ -87,6 +89,7 @@ impl Context {
             has_rebuilding_index: AtomicBool::new(true),
             older_format: Mutex::default(),
             flow_status: Mutex::default(),
+            mirror_status: Mutex::default(),
             output_tasks: TaskTracker::new(),
             client_cancellation: cancellation.child_token(),
             cancellation,

@@ -248,6 +248,11 @@ impl NodeHandle {
         context.statistics.create_metrics(&context.get_statistics(&Access::ADMIN, &[]))
     }
 
+    /// As of the node's latest step.
+    pub fn get_mirror_status(&self) -> slotdb_format::model::MirrorStatus {
+        self.owner.0.mirror_status.lock().clone()
+    }
+
     pub fn get_zonal_status(&self) -> ZonalNodeStatus {
         self.owner.0.zonal.get_status()
     }

@@ -17,6 +17,7 @@ mod faults;
 mod handle;
 mod identity;
 mod inputs;
+mod mirror;
 mod options;
 mod peer_requests;
 mod reactor;
@@ -37,7 +38,7 @@ pub use options::{NodeOptions, Runtimes};
 pub use security::{Access, Permission, Security, check_listen_address};
 pub use slotdb_cluster::NodeTuning;
 pub use slotdb_net::NetError;
-pub use slotdb_store::{Bucket, BucketError, BucketOptions, StorageConfig, ZonalOptions};
+pub use slotdb_store::{Bucket, BucketError, BucketOptions, MirrorAccess, StorageConfig, ZonalOptions};
 pub use statistics::ClientLabel;
 #[cfg(feature = "fault-injection")]
 pub use {faults::InjectedFaults, handle::start_node_with_faults};

@@ -21,6 +21,8 @@ pub struct NodeOptions {
     /// The zonal buckets in which this node commits while it leads, with the latency of their PUT. It is unset by
     /// default because it needs three more buckets; set it on every node where they exist. See `journal/zonal-commits.md`.
     pub zonal: Option<ZonalOptions>,
+    /// How the node reaches the database's mirror, once `slotdb mirror add` has created one.
+    pub mirror: slotdb_store::MirrorAccess,
     /// The node starts only if the bucket holds this database. By default it serves any, and creates one in an empty prefix.
     pub database_id: Option<DatabaseId>,
     /// For clients and other nodes. The default is a free loopback port.
@@ -76,6 +78,7 @@ impl NodeOptions {
         Self {
             bucket,
             zonal: None,
+            mirror: Default::default(),
             database_id: None,
             listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
             advertise_address: None,

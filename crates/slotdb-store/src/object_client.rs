@@ -96,7 +96,7 @@ impl ObjectClient {
         self.zonal_buckets.as_ref()
     }
 
-    /// One attempt of a request for an [`ObjectName::Zonal`].
+    /// One attempt of a request for an [`ObjectName::Zonal`], or for another object in the regional bucket.
     pub async fn execute_zonal_request(&self, request: StoreRequest) -> StoreResponse {
         let Some(buckets) = self.zonal_buckets.clone() else { return StoreResponse::Failed };
         self.spawn_request(async move { buckets.execute(request).await }).await.unwrap_or(StoreResponse::Failed)

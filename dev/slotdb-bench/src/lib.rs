@@ -12,6 +12,7 @@ mod cluster;
 mod commands;
 mod faults;
 mod history;
+mod mirror;
 mod neighbour;
 mod recovery;
 mod report;

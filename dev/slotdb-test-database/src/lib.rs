@@ -233,6 +233,7 @@ impl TestDatabase {
         let batches = vec![sealed.encoded.clone()];
         self.write_slot(match epoch_id.claim_slot == slot_number {
             true => Slot::Claim {
+                role: Default::default(),
                 header,
                 start: head,
                 leader_address: String::new(),

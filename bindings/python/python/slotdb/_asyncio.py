@@ -149,6 +149,9 @@ class AsyncDatabase(BaseDatabase):
     async def wait_until_folded(self) -> int:
         return await self._native.wait_until_folded()
 
+    async def wait_until_mirrored(self, position: int) -> None:
+        await self._native.wait_until_mirrored(position)
+
     async def create_table(self, table: str, *, direct: bool = False) -> int:
         return await self._native.create_table(table, direct)
 

@@ -151,6 +151,10 @@ class Database(BaseDatabase):
         """Waits until all acknowledged inserts are in the log. Returns a position that covers all writes."""
         return self._native.wait_until_folded().wait()
 
+    def wait_until_mirrored(self, position: int) -> None:
+        """Waits until the database's mirror has every entry up to `position`, so that a promotion keeps them."""
+        self._native.wait_until_mirrored(position).wait()
+
     def create_table(self, table: str, *, direct: bool = False) -> int:
         """Succeeds without effect if the table exists with the same options. Returns the position."""
         return self._native.create_table(table, direct).wait()

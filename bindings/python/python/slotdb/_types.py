@@ -38,7 +38,7 @@ _T = TypeVar("_T")
 class Options(TypedDict, total=False):
     """Settings of one handle. At most one of `consistency`, `at_position` and `at_time_ms` may be given."""
 
-    consistency: Literal["strong", "strong_snapshot", "local"]
+    consistency: Literal["strong", "strong_snapshot", "local", "stale"]
     at_position: int
     at_time_ms: int
     min_position: int

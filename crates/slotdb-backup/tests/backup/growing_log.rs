@@ -60,6 +60,7 @@ impl Leader {
             let (leader_address, format_version) = (String::new(), FORMAT_VERSION);
             let slot = match slot_number.0 {
                 0 => Slot::Claim {
+                    role: Default::default(),
                     header,
                     start,
                     leader_address,

@@ -76,11 +76,12 @@ pub async fn purge_history(
              A sealed database keeps the values, so then purge its successor and delete its prefix"
         )
     };
+    let to_incomplete = |error: anyhow::Error| Incomplete::new(&error, &unfinished());
+    crate::mirror::wait_for_mirror_erasure(&database, position).await.map_err(to_incomplete)?;
     // After an error, the wait for each node shows which of them has failed.
     while database.get_retention().await.is_ok_and(|status| status.erased_position < position) {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    let to_incomplete = |error: anyhow::Error| Incomplete::new(&error, &unfinished());
     let addresses = list_nodes(&database, connection).await.map_err(|error| to_incomplete(error.into()))?;
     let results = join_all(addresses.iter().map(|address| wait_for_node(address, options.clone(), position))).await;
     let mut absent_nodes = Vec::new();

@@ -95,7 +95,7 @@ pub struct Invocation<T: clap::Args> {
 }
 
 impl<T: clap::Args> Invocation<T> {
-    async fn run(
+    pub async fn run(
         self,
         command: impl AsyncFnOnce(T, &slotdb::Database, &mut Printer) -> anyhow::Result<ExitCode>,
     ) -> anyhow::Result<ExitCode> {
@@ -103,7 +103,7 @@ impl<T: clap::Args> Invocation<T> {
         self.run_with_printer(printer, command).await
     }
 
-    async fn run_write(
+    pub async fn run_write(
         self,
         command: impl AsyncFnOnce(T, &slotdb::Database, &mut Printer) -> anyhow::Result<ExitCode>,
     ) -> anyhow::Result<ExitCode> {

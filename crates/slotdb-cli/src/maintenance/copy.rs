@@ -153,10 +153,14 @@ async fn run_copy(
     copy: impl AsyncFnOnce(&ObjectClient, OnProgress<'_>) -> anyhow::Result<CopySummary>,
 ) -> anyhow::Result<CopySummary> {
     bucket.select_checksum().await.context("cannot write to the destination")?;
-    let progress = ProgressBar::no_length().with_style(ProgressStyle::with_template("{bytes} copied in {elapsed}")?);
+    let progress = create_progress_bar()?;
     let result = copy(&ObjectClient::new(bucket.get_object_store()), &|count| progress.set_position(count)).await;
     progress.finish_and_clear();
     result
+}
+
+pub fn create_progress_bar() -> anyhow::Result<ProgressBar> {
+    Ok(ProgressBar::no_length().with_style(ProgressStyle::with_template("{bytes} copied in {elapsed}")?))
 }
 
 fn print_summary(bucket: &Bucket, printer: &mut Printer, summary: CopySummary) -> anyhow::Result<ExitCode> {

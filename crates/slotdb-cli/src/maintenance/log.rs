@@ -25,7 +25,7 @@ pub struct LogArgs {
 }
 
 #[derive(Serialize)]
-struct JsonEntry {
+pub(super) struct JsonEntry {
     position: Position,
     time_ms: u64,
     /// The slot in which the entry's leader claimed the log.
@@ -55,7 +55,7 @@ pub async fn print_log(args: LogArgs, source: &Source, printer: &mut Printer) ->
     Ok(ExitCode::SUCCESS)
 }
 
-fn describe_entry(LogEntry { position, entry, batch, catalog }: LogEntry<'_>) -> JsonEntry {
+pub(super) fn describe_entry(LogEntry { position, entry, batch, catalog }: LogEntry<'_>) -> JsonEntry {
     let verdict = entry.origin.as_ref().map(|origin| {
         let slotdb_format::model::Verdict { position, outcome, results, are_results_lost } =
             origin.to_verdict(position);
@@ -82,7 +82,7 @@ fn describe_row_write(catalog: &Catalog, effect: &Effect) -> Option<JsonRowWrite
     Some(JsonRowWrite { table, key, value, expires_at_ms: expires_at.map(|time| time.0) })
 }
 
-fn format_entry(entry: &JsonEntry) -> String {
+pub(super) fn format_entry(entry: &JsonEntry) -> String {
     let origin = entry
         .verdict
         .as_ref()

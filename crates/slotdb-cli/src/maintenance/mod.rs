@@ -2,6 +2,7 @@
 
 mod copy;
 mod log;
+mod promotion;
 mod seal;
 mod verify;
 
@@ -14,6 +15,7 @@ use slotdb_format::ids::DatabaseId;
 use slotdb_format::store::ObjectName;
 use slotdb_store::{Bucket, BucketError, ObjectClient, StorageError};
 
+pub use self::copy::create_progress_bar;
 use crate::bucket_args::BucketArgs;
 use crate::data::output::Printer;
 use crate::logging::start_maintenance_logging;
@@ -33,6 +35,10 @@ pub enum MaintenanceCommand {
     Restore(Invocation<copy::RestoreArgs>),
     /// Retire a database for good: its nodes refuse every read and write. It can still be restored.
     Seal(Invocation<seal::SealArgs>),
+    /// Make a mirror the primary. It needs nothing from the old primary, which stops once it can reach the mirror.
+    Promote(Invocation<promotion::PromoteArgs>),
+    /// Seal a primary whose mirror was promoted, and print the writes that the mirror lacks.
+    LostWrites(Invocation<promotion::LostWritesArgs>),
 }
 
 #[derive(clap::Args)]
@@ -78,6 +84,10 @@ pub fn run_maintenance_command(command: MaintenanceCommand) -> anyhow::Result<Ex
                 invocation.accepts_damaged_id = !invocation.args.seal_source;
                 invocation.run(copy::run_restore, Printer::for_write).await
             }
+            MaintenanceCommand::Promote(invocation) => invocation.run(promotion::run_promote, Printer::for_write).await,
+            MaintenanceCommand::LostWrites(invocation) => {
+                invocation.run(promotion::list_lost_writes, Printer::new).await
+            }
             MaintenanceCommand::Seal(invocation) => invocation.run(seal::run_seal, Printer::for_write).await,
         }
     });
@@ -85,7 +95,7 @@ pub fn run_maintenance_command(command: MaintenanceCommand) -> anyhow::Result<Ex
 }
 
 /// The id of the database in `bucket`, which must be `expected_id` if that is set.
-async fn require_database(bucket: &Bucket, expected_id: Option<DatabaseId>) -> anyhow::Result<DatabaseId> {
+pub async fn require_database(bucket: &Bucket, expected_id: Option<DatabaseId>) -> anyhow::Result<DatabaseId> {
     let url = bucket.get_url();
     let stored_id = bucket.read_database_id().await?.with_context(|| format!("there is no database at {url}"))?;
     let expected_id = expected_id.unwrap_or(stored_id);

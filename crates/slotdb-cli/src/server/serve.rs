@@ -24,6 +24,8 @@ pub struct ServeArgs {
     bucket: BucketArgs,
     #[command(flatten)]
     zonal: ZonalArgs,
+    #[command(flatten)]
+    mirror: crate::mirror::MirrorAccessArgs,
     /// Start only if --bucket holds this database [default: serve any, and create one in an empty prefix].
     #[arg(long, env = "SLOTDB_DATABASE_ID", value_name = "ID")]
     database_id: Option<DatabaseId>,
@@ -70,6 +72,7 @@ pub fn run_node(
     let _log_guard = args.log.start_logging()?;
     let mut options = NodeOptions {
         zonal: args.zonal.create_options()?,
+        mirror: args.mirror.to_access(),
         database_id: args.database_id,
         listen_address: args.listen,
         advertise_address: args.advertise,

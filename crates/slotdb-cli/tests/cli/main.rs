@@ -26,6 +26,7 @@ mod indexes;
 mod known_issues;
 mod maintenance;
 mod member_names;
+mod mirror;
 mod process;
 mod providers;
 mod recovery;

@@ -54,6 +54,7 @@ impl LeaderEpoch {
             announced: replica.iter_uncopied().cloned().chain(announced).collect(),
             announced_below,
             yields_to_rivals: !is_planted(PlantedBug::CandidateNeverYields),
+            mode: slotdb_format::log::EpochMode::Async,
             pass_slot_count: config.tuning.takeover_pass_slot_count,
         };
         let log = Epoch::new(&replica.reader.tail, candidacy);

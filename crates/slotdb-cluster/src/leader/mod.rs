@@ -120,7 +120,7 @@ impl Leader {
         }
     }
 
-    fn get_writer(&self) -> Option<&LogWriter> {
+    pub fn get_writer(&self) -> Option<&LogWriter> {
         self.epoch.log.get_writer()
     }
 

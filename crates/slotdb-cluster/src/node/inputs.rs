@@ -40,12 +40,8 @@ impl Node {
                 &mut self.replica,
                 &mut self.effects,
             ),
-            Input::ClientClosed(connection_id) => {
-                self.advisor.handle_closed(connection_id);
-                self.directory.handle_closed(connection_id);
-                self.reads.handle_closed(connection_id);
-                self.ingress.handle_closed(connection_id);
-            }
+            Input::ClientClosed(connection_id) => self.handle_client_closed(connection_id),
+            Input::Mirror(_) => unreachable!("`handle_mirror_input` takes it"),
             Input::PeerAccepted { link, protocol_version } => self.peer_versions.record_link(link, protocol_version),
             // Without an answer, the other node closes the link after its timeout.
             Input::Peer { link, .. } if self.is_link_refused(link) => {}
@@ -123,6 +119,13 @@ impl Node {
         }
         self.answer_committed();
         Ok(())
+    }
+
+    pub(super) fn handle_client_closed(&mut self, connection_id: ConnectionId) {
+        self.advisor.handle_closed(connection_id);
+        self.directory.handle_closed(connection_id);
+        self.reads.handle_closed(connection_id);
+        self.ingress.handle_closed(connection_id);
     }
 
     pub(crate) fn handle_client_request(&mut self, now: Now, connection_id: ConnectionId, request: ClientRequest) {
@@ -221,7 +224,7 @@ impl Node {
             self.access_watch.request_check(Some(&operation));
         }
         let instant = now.instant;
-        if let Operation::Lease(LeaseTag::Read) = operation {
+        if let Operation::Lease(LeaseTag::Read) | Operation::MirrorLease(LeaseTag::Read) = operation {
             self.clock.record_lease_response(&response, self.config.node_id);
         }
         match (operation, &mut self.role) {
@@ -244,6 +247,9 @@ impl Node {
                     let is_success = kind.is_success(&response) && !is_probe_late(instant - sent_at, &self.timeouts);
                     leader.record_access_probe(instant, kind, is_success);
                 }
+            }
+            (Operation::MirrorLease(tag), _) if let Some(follower) = &mut self.mirroring.follower => {
+                follower.handle_lease_response(instant, self.config.node_id, tag, response)
             }
             (Operation::CheckStore(tag), Role::Follower(follower)) => {
                 follower.handle_probe_response(instant, tag, &response)

@@ -95,6 +95,7 @@ pub enum Input {
     },
     /// Hands leadership over, then emits [`Output::Stopped`].
     Shutdown,
+    Mirror(Box<crate::MirrorInput>),
 }
 
 pub enum Output {
@@ -169,4 +170,5 @@ pub enum Output {
     Release(Box<dyn Send>),
     /// The node has stopped, after [`Input::Shutdown`] or because the bucket is damaged.
     Stopped(Result<(), LogError>),
+    Mirror(crate::MirrorOutput),
 }

@@ -4,6 +4,7 @@ pub(crate) mod config;
 pub(crate) mod effects;
 pub(crate) mod inputs;
 pub(crate) mod io;
+mod mirroring;
 pub(crate) mod older_format;
 pub(crate) mod operation;
 pub(crate) mod own_access;
@@ -71,6 +72,7 @@ pub struct Node {
     older_format: Option<OlderFormat>,
     peer_versions: PeerVersions,
     seal_wait: SealWait,
+    mirroring: mirroring::Mirroring,
     access_watch: AccessWatch,
     task_failures: TaskFailures,
     is_store_lost: bool,
@@ -103,6 +105,7 @@ impl Node {
             older_format: None,
             peer_versions: PeerVersions::default(),
             seal_wait: SealWait::default(),
+            mirroring: Default::default(),
             access_watch: AccessWatch::default(),
             task_failures: TaskFailures::default(),
             is_store_lost: false,
@@ -111,6 +114,7 @@ impl Node {
             config,
         };
         node.update_older_format();
+        node.update_mirroring(now.instant);
         node
     }
 
@@ -121,7 +125,7 @@ impl Node {
     }
 
     pub fn handle_input(&mut self, now: Now, input: Input) {
-        if self.refuse_input(&input) {
+        if self.handle_mirror_input(now, &input) || self.refuse_input(&input) {
             return;
         }
         if self.get_seal().is_some() {
@@ -149,7 +153,10 @@ impl Node {
 
     /// The state for `local` reads on other threads. `None` if the node has never been current, or serves no reads.
     pub fn get_read_view(&self) -> Option<ReadView> {
-        let is_serving = !matches!(self.role, Role::Stopped) && self.older_format.is_none();
+        let is_serving = !matches!(self.role, Role::Stopped)
+            && self.older_format.is_none()
+            && !self.mirroring.is_withholding()
+            && self.mirroring.follower.is_none();
         ReadView::new(&self.replica.state, self.replica.get_fresh_until(), &self.clock).filter(|_| is_serving)
     }
 
@@ -164,7 +171,7 @@ impl Node {
                 Output::Disconnect(link) => _ = self.peer_versions.outdated_links.remove(link),
                 _ => {}
             }
-            return Some(output);
+            return Some(if self.mirroring.is_withholding() { self.withhold_verdict(output) } else { output });
         }
     }
 
@@ -197,7 +204,9 @@ impl Node {
             self.timeouts.set_put_latency(self.effects.store_latency.put.get_rising_hedge_delay());
         }
         self.update_store_access(instant);
-        self.replica.apply_from_tail(instant, &mut self.effects)?;
+        let replay_result = self.replica.apply_from_tail(instant, &mut self.effects);
+        self.update_mirroring(instant);
+        replay_result?;
         self.answer_committed();
         self.update_older_format();
         self.handle_reader_events(instant);
@@ -209,12 +218,14 @@ impl Node {
             self.task_failures.record_new_checkpoint();
         }
         self.update_clock(now);
+        self.update_mirroring(instant);
+        self.run_mirror_work(instant);
         if let Role::Leader(leader) = &self.role
             && let Some(successor_address) = leader.find_unannounced_successor(instant, &self.timeouts)
         {
             self.step_down(instant, WriterEvent::Deposed, Some(&successor_address));
         }
-        if let Role::Follower(follower) = &mut self.role {
+        if let (Role::Follower(follower), None) = (&mut self.role, &self.mirroring.follower) {
             let barrier_wait = self.reads.get_oldest_barrier_wait(instant);
             self.seal_wait.run_due_work(instant, follower.get_leader_address().is_some(), &mut self.ingress.abort_list);
             let may_take_over =
@@ -248,6 +259,7 @@ impl Node {
             self.effects.start_store_request(Operation::TimeLags(tag), request);
         }
         let is_checkpointer = match &self.role {
+            _ if let Some(follower) = &self.mirroring.follower => follower.is_checkpointer(instant),
             Role::Leader(leader) => leader.is_checkpointer(),
             Role::Follower(follower) => follower.is_checkpointer(),
             Role::Stopped => false,
@@ -329,6 +341,7 @@ impl Node {
 
     fn get_leader_view(&self, now: Instant) -> LeaderView {
         let view = match &self.role {
+            _ if self.mirroring.follower.is_some() => LeaderView::default(),
             Role::Leader(leader) => leader.get_view(now, &self.timeouts),
             Role::Follower(follower) => follower.get_view(now, &self.timeouts),
             Role::Stopped => LeaderView { health: LeaderHealth::Unreachable, ..LeaderView::default() },
@@ -403,6 +416,7 @@ impl Node {
     }
 
     fn leave_role(&mut self, next_role: Role) {
+        self.stop_mirror_copy();
         self.effects.cancel_role_operations();
         if let Role::Leader(leader) = std::mem::replace(&mut self.role, next_role) {
             leader.announce_step_down(!matches!(self.role, Role::Stopped), &mut self.effects);

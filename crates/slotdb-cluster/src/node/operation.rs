@@ -31,6 +31,7 @@ pub(crate) enum Operation {
     /// A probe of a follower whose leader has lost the store.
     CheckStore(CheckTag),
     Lead(LeaderTag),
+    MirrorLease(LeaseTag),
 }
 
 pub(crate) enum TimeLagsTag {

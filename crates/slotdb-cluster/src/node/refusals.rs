@@ -13,7 +13,7 @@ use crate::{Input, Node, OlderFormat};
 impl Node {
     /// Once this is set, the driver refuses new connections with it.
     pub fn get_seal(&self) -> Option<&DatabaseSeal> {
-        self.replica.reader.tail.get_seal().map(|(_, seal)| seal)
+        self.replica.reader.tail.get_seal().map(|(_, seal)| seal).or(self.mirroring.seal.as_ref())
     }
 
     /// While this is set, the node is not ready.
@@ -26,6 +26,7 @@ impl Node {
         self.leave_role(Role::Stopped);
         self.answer_committed();
         self.ingress.refuse_pending(seal, &mut self.effects);
+        self.refuse_mirror_waiters(seal);
         self.refuse_waiting_reads();
     }
 
@@ -46,7 +47,12 @@ impl Node {
 
     /// Answers `input` and returns `true` if it is a read or a write that the node must refuse now.
     pub(crate) fn refuse_input(&mut self, input: &Input) -> bool {
-        let Some(refusal) = self.get_refusal() else { return false };
+        let refusal = self.get_refusal().filter(|_| !self.is_exempt_from_witness(input));
+        refusal.is_some_and(|refusal| self.send_refusal(input, refusal))
+    }
+
+    /// Answers `input` with `refusal` and returns `true` if it is a read or a write.
+    pub(super) fn send_refusal(&mut self, input: &Input, refusal: Refusal) -> bool {
         let refuse_submission = |intent_id| ClientResponse::SubmitFailed { intent_id, error: refusal.clone().into() };
         match input {
             Input::Client {
@@ -81,7 +87,7 @@ impl Node {
         }
     }
 
-    fn refuse_waiting_reads(&mut self) {
+    pub(super) fn refuse_waiting_reads(&mut self) {
         for read in self.reads.take_waiting() {
             self.refuse_input(&Input::RetryRead(Box::new(read)));
         }
@@ -90,5 +96,6 @@ impl Node {
     fn get_refusal(&self) -> Option<Refusal> {
         let seal = self.get_seal().cloned().map(Refusal::Sealed);
         seal.or_else(|| Some(Refusal::Unavailable(self.older_format?.to_string())))
+            .or_else(|| self.mirroring.get_refusal())
     }
 }

@@ -44,7 +44,7 @@ const MAX_WATCH_WAIT: Duration = Duration::from_secs(1);
 const MAX_TIME_LEAD: Duration = Duration::from_secs(5);
 const BARRIER_INTERVAL: Duration = Duration::from_millis(3);
 const BARRIER_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-const SCAN_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const SCAN_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_WAITING_READS: usize = 65_536;
 
 enum Plan {
@@ -92,7 +92,7 @@ impl Reads {
             (_, Consistency::Strong | Consistency::StrongSnapshot | Consistency::StrongPage) => {
                 !(is_planted(PlantedBug::StrongReadTrustsLease) && replica.get_staleness(now).is_some())
             }
-            (_, Consistency::Local | Consistency::AtPosition(_) | Consistency::AtTime(_)) => false,
+            (_, Consistency::Local | Consistency::Stale | Consistency::AtPosition(_) | Consistency::AtTime(_)) => false,
         };
         let read = ReadRetry {
             needs_barrier,
@@ -395,8 +395,12 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
         }
         Consistency::AtTime(time) => plan_at(state.find_position_at(time)),
         Consistency::Local if !is_fresh => Plan::Wait(STALE),
-        Consistency::Strong | Consistency::StrongSnapshot | Consistency::StrongPage | Consistency::Local => {
-            Plan::Execute(state.get_snapshot())
-        }
+        // The checkpoint from which a process starts may lack what its predecessor has served.
+        Consistency::Stale if replica.get_fresh_until().is_none() => Plan::Wait(STALE),
+        Consistency::Stale
+        | Consistency::Strong
+        | Consistency::StrongSnapshot
+        | Consistency::StrongPage
+        | Consistency::Local => Plan::Execute(state.get_snapshot()),
     }
 }

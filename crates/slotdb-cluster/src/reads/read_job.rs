@@ -70,7 +70,10 @@ impl ReadRetry {
 
     /// Whether a row that expires at `expires_at` is too old for this read to return.
     fn is_overdue(&self, expires_at: Timestamp) -> bool {
-        let is_as_of = matches!(self.request.consistency, Consistency::AtPosition(_) | Consistency::AtTime(_));
+        let is_as_of = matches!(
+            self.request.consistency,
+            Consistency::AtPosition(_) | Consistency::AtTime(_) | Consistency::Stale
+        );
         !is_as_of && expires_at + MAX_EXPIRY_DELAY <= self.received_log_time
     }
 

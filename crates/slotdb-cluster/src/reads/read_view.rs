@@ -49,6 +49,7 @@ impl ReadView {
             Query::Retention
                 | Query::IsDecided { .. }
                 | Query::KeyErasure { .. }
+                | Query::Mirror { .. }
                 | Query::WrittenHeads
                 | Query::IsCommitted { .. }
         );

@@ -234,6 +234,7 @@ fn standby_of_a_deposed_leader_has_no_rank_once_it_has_read_a_claim() {
     let (slot_number, node_id) = (SlotNumber(5), NodeId(3));
     let epoch_id = EpochId { claim_slot: slot_number, node_id };
     let claim: Slot = Slot::Claim {
+        role: Default::default(),
         header: EpochHeader { slot_number, epoch_id, window: 4, complete_below: SlotNumber(0) },
         start: LogHead::default(),
         leader_address: OTHER.to_owned(),

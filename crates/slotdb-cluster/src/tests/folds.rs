@@ -59,6 +59,7 @@ fn entries_of_a_rival_at_the_same_positions_delete_no_inbox_object() {
     let epoch_id = EpochId { claim_slot: SlotNumber(1) + u64::from(window), node_id: NodeId(2) };
     let create_header = |slot_number, complete_below| EpochHeader { slot_number, epoch_id, window, complete_below };
     let claim = Slot::Claim {
+        role: Default::default(),
         header: create_header(epoch_id.claim_slot, SlotNumber(0)),
         start: LogHead::default(),
         leader_address: String::new(),

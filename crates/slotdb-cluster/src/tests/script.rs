@@ -343,6 +343,7 @@ pub fn encode_lease(renewed_at: Instant, has_followers: bool) -> Bytes {
 /// The cursor of `LEADER`, whose claim has this release's format.
 pub fn create_cursor() -> LogCursor {
     let epoch = LiveEpoch {
+        role: Default::default(),
         id: EpochId { claim_slot: SlotNumber(0), node_id: NodeId(2) },
         format_version: MAX_FORMAT_VERSION,
         zonal: None,

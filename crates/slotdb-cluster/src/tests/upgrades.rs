@@ -72,8 +72,16 @@ fn start_beside_unreachable_leader_of_format_3() -> Script {
     let header =
         EpochHeader { slot_number: SlotNumber(0), epoch_id, window: OLD_WINDOW, complete_below: SlotNumber(0) };
     let (start, leader_address, batches) = (LogHead::default(), LEADER.to_owned(), Vec::new());
-    let claim =
-        Slot::Claim { header, start, leader_address, format_version: 3, predecessor: None, zonal: None, batches };
+    let claim = Slot::Claim {
+        header,
+        start,
+        leader_address,
+        format_version: 3,
+        predecessor: None,
+        zonal: None,
+        role: Default::default(),
+        batches,
+    };
     script.store_object(ObjectName::Slot(SlotNumber(0)), claim.encode().concat().into());
     script.lease_encoder = Some(|now| encode_lease(now, false));
     script.set_peer(LEADER, Peer::Paused);

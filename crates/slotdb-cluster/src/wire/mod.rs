@@ -146,6 +146,15 @@ pub enum PeerMessage {
     },
     /// See [`requests::Members::all`].
     Members(Vec<requests::Member>),
+    /// From a follower of a database with a mirror. Answered by `MirrorProgress`.
+    RequestMirrorProgress {
+        requested_at: Instant,
+    },
+    MirrorProgress {
+        /// When the leader was last cleared to serve, rounded down, on the clock of the requesting node.
+        cleared_at: Option<Instant>,
+        progress: Box<slotdb_format::wire::MirrorProgress>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -183,6 +183,15 @@ impl SealedBatch {
         Self { encoded: EncodedBatch { header, payload }, batch: Arc::new(batch) }
     }
 
+    /// The same entries as the batch of `epoch_id` that follows `previous` in another log, at the same position.
+    pub fn reseal(&self, epoch_id: EpochId, previous: LogHead) -> Self {
+        let EncodedBatch { header, payload } = self.encoded.clone();
+        assert_eq!(header.previous_position, previous.position, "a copy keeps the positions of its batch");
+        let mut header = BatchHeader { epoch_id, previous_hash: previous.hash, zonal_slot: None, ..header };
+        header.head.hash = header.compute_hash(&payload);
+        Self { encoded: EncodedBatch { header, payload }, batch: self.batch.clone() }
+    }
+
     pub fn get_head(&self) -> LogHead {
         self.encoded.header.head
     }

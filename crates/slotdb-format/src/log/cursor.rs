@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{BatchHeader, LogHead, Slot, ZonalQuorum};
+use super::role::StoredEpochKind;
+use super::{BatchHeader, EpochRole, LogHead, Slot, ZonalQuorum};
 use crate::codec::{DecodeError, ObjectKind, decode_object, encode_object};
 use crate::ids::{CheckpointNumber, EpochId, Position, SlotNumber};
 
@@ -21,6 +22,11 @@ pub struct LogCursor {
 }
 
 impl LogCursor {
+    /// That of the last valid claim below `resume_slot`.
+    pub fn get_role(&self) -> EpochRole {
+        self.epoch.map(|epoch| epoch.role).unwrap_or_default()
+    }
+
     /// The format version of the last valid claim below `resume_slot`, with 2 for formats 1 and 2.
     /// `None` before the first epoch.
     pub fn get_claim_format_version(&self) -> Option<u16> {
@@ -30,23 +36,46 @@ impl LogCursor {
 
 /// The epoch of the last valid claim below a cursor's resume slot. It outlives that claim's slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredEpoch", into = "StoredEpoch")]
 pub struct LiveEpoch {
     pub id: EpochId,
     pub format_version: u16,
     pub zonal: Option<ZonalQuorum>,
+    pub role: EpochRole,
     /// The end of the log in the slots below the resume slot. The cursor's head may be ahead of it.
     pub resume_head: LogHead,
     /// The zonal slot that introduced the batch that ends at `resume_head`, if that is a zonal batch of this epoch.
     pub resume_zonal_slot: Option<SlotNumber>,
 }
 
+type StoredEpoch = (EpochId, u16, StoredEpochKind, LogHead, Option<SlotNumber>);
+
+impl From<StoredEpoch> for LiveEpoch {
+    fn from((id, format_version, kind, resume_head, resume_zonal_slot): StoredEpoch) -> Self {
+        let (zonal, role) = kind.into_parts();
+        Self { id, format_version, zonal, role, resume_head, resume_zonal_slot }
+    }
+}
+
+impl From<LiveEpoch> for StoredEpoch {
+    fn from(LiveEpoch { id, format_version, zonal, role, resume_head, resume_zonal_slot }: LiveEpoch) -> Self {
+        (id, format_version, StoredEpochKind::new(zonal, role), resume_head, resume_zonal_slot)
+    }
+}
+
 impl LiveEpoch {
     /// The epoch of `claim`, with the resume slot just after it. `None` for another slot or a claim of format 1 or 2.
     pub fn from_claim(claim: &Slot) -> Option<Self> {
         match *claim {
-            Slot::Claim { header, start, format_version: format_version @ 3.., zonal, .. } => {
-                let mut epoch =
-                    Self { id: header.epoch_id, format_version, zonal, resume_head: start, resume_zonal_slot: None };
+            Slot::Claim { header, start, format_version: format_version @ 3.., zonal, role, .. } => {
+                let mut epoch = Self {
+                    id: header.epoch_id,
+                    format_version,
+                    zonal,
+                    role,
+                    resume_head: start,
+                    resume_zonal_slot: None,
+                };
                 claim.get_batches().iter().for_each(|batch| epoch.pass_batch(&batch.header));
                 Some(epoch)
             }

@@ -36,7 +36,16 @@ impl Format2Slot {
             Self::Fence => Slot::Fence,
             Self::Claim { header: (header, _), start, leader_address, batches } => {
                 let batches = convert_batches(batches);
-                Slot::Claim { header, start, leader_address, format_version, predecessor: None, zonal: None, batches }
+                Slot::Claim {
+                    header,
+                    start,
+                    leader_address,
+                    format_version,
+                    predecessor: None,
+                    zonal: None,
+                    role: Default::default(),
+                    batches,
+                }
             }
             Self::Data { header: (header, _), batches } => Slot::Data { header, batches: convert_batches(batches) },
             Self::Seal(seal) => Slot::Seal(seal),

@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{EncodedBatch, LogHead, ZonalQuorum};
+use super::{EncodedBatch, EpochRole, LogHead, ZonalQuorum};
 use crate::ids::{EpochId, SlotNumber};
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Slot<B = EncodedBatch> {
     /// Only occupies its number.
     Fence,
@@ -20,6 +20,7 @@ pub enum Slot<B = EncodedBatch> {
         predecessor: Option<EpochId>,
         /// `None` if the epoch commits in the regional log.
         zonal: Option<ZonalQuorum>,
+        role: EpochRole,
         /// With a `predecessor`, the batches up to `start` that may be in no other slot, unchanged.
         /// In formats 1 and 2, the epoch's own first batch, if any.
         batches: Vec<B>,

@@ -4,12 +4,14 @@
 //! covered by the hash in its header, which the envelope's checksum covers.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use super::legacy::Format2Slot;
-use super::{BatchHeader, EncodedBatch, Slot};
+use super::role::StoredEpochKind;
+use super::{BatchHeader, DatabaseSeal, EncodedBatch, EpochHeader, LogHead, Slot};
 use crate::cluster_version::ClusterVersion;
 use crate::codec::{DecodeError, ObjectKind, decode_envelope, encode_object_of_version, get_format_version};
-use crate::ids::SlotNumber;
+use crate::ids::{EpochId, SlotNumber};
 
 /// A fence in every format version: the format 1 envelope of [`Slot::Fence`]. Every other slot is longer.
 ///
@@ -19,6 +21,43 @@ pub const FENCE_OBJECT: &[u8; 20] = b"SLDB\x01\x00\x02\x01\x00\x00\x00\x00\xa7\x
 
 /// A batch's header and the length of its payload.
 type BatchDescriptor = (BatchHeader, usize);
+
+/// The body of a slot's envelope, from format 3 on.
+#[derive(Serialize, Deserialize)]
+enum StoredSlot {
+    Fence,
+    Claim(EpochHeader, LogHead, String, u16, Option<EpochId>, StoredEpochKind, Vec<BatchDescriptor>),
+    Data(EpochHeader, Vec<BatchDescriptor>),
+    Seal(DatabaseSeal),
+}
+
+impl From<Slot<BatchDescriptor>> for StoredSlot {
+    fn from(slot: Slot<BatchDescriptor>) -> Self {
+        match slot {
+            Slot::Fence => Self::Fence,
+            Slot::Claim { header, start, leader_address, format_version, predecessor, zonal, role, batches } => {
+                let kind = StoredEpochKind::new(zonal, role);
+                Self::Claim(header, start, leader_address, format_version, predecessor, kind, batches)
+            }
+            Slot::Data { header, batches } => Self::Data(header, batches),
+            Slot::Seal(seal) => Self::Seal(seal),
+        }
+    }
+}
+
+impl From<StoredSlot> for Slot<BatchDescriptor> {
+    fn from(slot: StoredSlot) -> Self {
+        match slot {
+            StoredSlot::Fence => Self::Fence,
+            StoredSlot::Claim(header, start, leader_address, format_version, predecessor, kind, batches) => {
+                let (zonal, role) = kind.into_parts();
+                Self::Claim { header, start, leader_address, format_version, predecessor, zonal, role, batches }
+            }
+            StoredSlot::Data(header, batches) => Self::Data { header, batches },
+            StoredSlot::Seal(seal) => Self::Seal(seal),
+        }
+    }
+}
 
 impl Slot {
     /// As [`Self::encode_at_version`], for a slot that every supported release may read.
@@ -34,8 +73,11 @@ impl Slot {
         let batches = self.get_batches();
         let descriptors: Vec<BatchDescriptor> =
             batches.iter().map(|batch| (batch.header, batch.payload.len())).collect();
-        let envelope =
-            encode_object_of_version(ObjectKind::Slot, version.get_envelope_version(), &self.with_batches(descriptors));
+        let envelope = encode_object_of_version(
+            ObjectKind::Slot,
+            version.get_envelope_version(),
+            &StoredSlot::from(self.with_batches(descriptors)),
+        );
         std::iter::once(envelope).chain(batches.iter().map(|batch| batch.payload.clone())).collect()
     }
 
@@ -79,7 +121,7 @@ fn decode_slot_envelope(slot_number: SlotNumber, bytes: &[u8]) -> Result<(Slot<B
             let (envelope, length) = decode_envelope::<Format2Slot>(ObjectKind::Slot, bytes)?;
             (envelope.convert(version), length)
         }
-        _ => decode_envelope::<Slot<BatchDescriptor>>(ObjectKind::Slot, bytes)?,
+        _ => decode_envelope::<StoredSlot>(ObjectKind::Slot, bytes).map(|(slot, length)| (slot.into(), length))?,
     };
     if let Some(header) = envelope.get_header().filter(|header| header.slot_number != slot_number) {
         return Err(DecodeError::Malformed(format!("it was written as slot {}", header.slot_number)));
@@ -92,9 +134,9 @@ impl<B> Slot<B> {
         match self {
             Self::Fence => Slot::Fence,
             Self::Seal(seal) => Slot::Seal(seal.clone()),
-            &Self::Claim { header, start, ref leader_address, format_version, predecessor, zonal, .. } => {
+            &Self::Claim { header, start, ref leader_address, format_version, predecessor, zonal, role, .. } => {
                 let leader_address = leader_address.clone();
-                Slot::Claim { header, start, leader_address, format_version, predecessor, zonal, batches }
+                Slot::Claim { header, start, leader_address, format_version, predecessor, zonal, role, batches }
             }
             Self::Data { header, .. } => Slot::Data { header: *header, batches },
         }

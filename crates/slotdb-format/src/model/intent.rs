@@ -76,6 +76,13 @@ pub enum Operation {
         paths: Vec<String>,
         is_unique: bool,
     },
+    /// Adds, changes or removes the mirror. Invalid if the database has another mirror than `mirror_id`, or has none
+    /// although `is_new` is unset.
+    SetMirror {
+        mirror_id: crate::ids::DatabaseId,
+        is_new: bool,
+        setting: Option<Box<super::MirrorSetting>>,
+    },
 }
 
 impl Operation {

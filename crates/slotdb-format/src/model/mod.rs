@@ -7,6 +7,7 @@ mod insert;
 mod intent;
 pub mod json;
 mod key;
+mod mirror;
 mod pinned_name;
 mod query;
 mod retention;
@@ -24,6 +25,7 @@ pub use insert::Insert;
 pub use intent::{Intent, Operation, Route, Submission, TableOptions};
 pub use key::split_parts;
 pub use key::{Key, KeyPart, KeyPartRef, KeyRange};
+pub use mirror::{MirrorSetting, MirrorStatus, PrimaryStatus};
 pub use query::{
     Change, ChangeKind, ChangeSet, Conflict, Consistency, IndexBuildInfo, IndexInfo, Query, QueryResult, ReadRequest,
     ReadResponse, ReadTimeouts, TableInfo, WrittenHead,

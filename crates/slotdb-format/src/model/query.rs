@@ -55,6 +55,8 @@ pub enum Consistency {
     /// As `Strong`, for a scan whose caller wants only `limit` rows. A page with that many is current
     /// for the keys that it covers, not for its `remaining` range, so it does not wait for writes there.
     StrongPage,
+    /// The node's own state, whatever its age. A mirror's nodes serve no other current state.
+    Stale,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +137,10 @@ pub enum Query {
         range: KeyRange,
         part_count: u32,
     },
+    /// The state of the mirror. With a `position`, the node waits until the mirror has that entry. No snapshot answers it.
+    Mirror {
+        position: Option<Position>,
+    },
 }
 
 impl Query {
@@ -211,6 +217,7 @@ pub enum QueryResult {
         row_count: u64,
         remaining: Option<KeyRange>,
     },
+    Mirror(super::MirrorStatus),
 }
 
 /// The last position of a batch, and the running hash that identifies the log up to it.

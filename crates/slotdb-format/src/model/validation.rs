@@ -65,6 +65,7 @@ impl Operation {
             Self::Abort => Ok(()),
             Self::ResolveKey(key) => validate_idempotency_key(key),
             Self::Purge { .. } | Self::RetireWriters { .. } => Ok(()),
+            Self::SetMirror { setting, .. } => setting.iter().try_for_each(|setting| setting.validate()),
             Self::SetRetention { idempotency_key_ms, .. } => {
                 validate_duration("idempotency_key_ms", *idempotency_key_ms, u64::MAX)
             }
@@ -125,6 +126,7 @@ impl ReadRequest {
                 validate_count("the number of parts", *part_count as usize, 1, MAX_SPLIT_PARTS)?;
                 validate_range(table, index.as_deref(), range)
             }
+            Query::Mirror { .. } => Ok(()),
             Query::Tables | Query::PurgeCheck { .. } | Query::WrittenHeads | Query::IsCommitted { .. } => Ok(()),
             Query::Results { idempotency_key, .. } => {
                 idempotency_key.as_deref().map_or(Ok(()), validate_idempotency_key)

@@ -8,3 +8,4 @@ pub mod direct_path;
 pub mod inbox;
 pub mod lease;
 pub mod state;
+pub mod witness;

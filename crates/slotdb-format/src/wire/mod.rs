@@ -6,6 +6,7 @@
 mod cause;
 mod client;
 mod credit;
+mod mirror;
 mod page;
 mod statistics;
 mod submission;
@@ -23,6 +24,7 @@ pub use client::{
 pub use credit::{
     FlowStatus, INITIAL_CREDIT_LIMIT, MAX_CREDIT_LIMIT, SizeClass, WRITE_OVERHEAD_COST, WriteLimit, get_write_cost,
 };
+pub use mirror::{MIRROR_SLOT_INTERVAL, MirrorProgress};
 pub use page::EncodedPage;
 pub use page::{EncodedResponse, decode_client_response};
 pub use statistics::{

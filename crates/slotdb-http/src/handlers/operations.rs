@@ -35,6 +35,10 @@ pub async fn get_readiness(call: Call) -> CallResult {
     if let Some(older_format) = call.context.node.get_older_format() {
         return Err(ApiError::for_unavailability(older_format.to_string()));
     }
+    if matches!(call.context.node.get_mirror_status(), slotdb::model::MirrorStatus::Primary(status) if status.is_awaiting_witness)
+    {
+        return Err(ApiError::for_unavailability("the node has not read its mirror's witness"));
+    }
     if call.context.node.is_store_lost() {
         return Err(ApiError::for_unavailability("the node cannot use the store"));
     }

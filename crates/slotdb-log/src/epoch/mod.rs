@@ -16,7 +16,7 @@ use std::num::NonZeroU64;
 use bytes::Bytes;
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{EpochId, NodeId, SlotNumber};
-use slotdb_format::log::{SealedBatch, Slot};
+use slotdb_format::log::{EpochMode, SealedBatch, Slot};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
@@ -57,6 +57,8 @@ pub struct Candidacy {
     pub yields_to_rivals: bool,
     /// Replaces the number of slots after which the floor is checked, so that a short log takes several passes.
     pub pass_slot_count: Option<NonZeroU64>,
+    /// Each claim gets its view from the epoch that it names, and is not sent if that epoch forbids this mode.
+    pub mode: EpochMode,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -203,6 +205,8 @@ impl Epoch {
     /// writer's first uncommitted ones.
     pub fn send_claim(&mut self, now: Instant, tail: &mut LogTail) -> Result<(), LogError> {
         assert!(self.is_claim_due(tail), "no claim is due");
+        let role = tail.get_cursor().get_role();
+        role.get_successor(self.candidacy.mode).ok_or(LogError::WrongMode(role.mode))?;
         let (batches, zonal_policy) = match self.collect_scanned(tail)? {
             Some(scanned) => scanned,
             None => (self.collect_inherited(tail, tail.get_cursor().epoch.map(|epoch| epoch.id))?, None),
@@ -231,7 +235,9 @@ impl Epoch {
         let claim_slot = self.takeover.as_mut().expect("a claim is due").start_claim(tail);
         let Candidacy { node_id, ref address, policy, .. } = self.candidacy;
         let (epoch_id, leader_address) = (EpochId { claim_slot, node_id }, address.clone());
+        let role = cursor.get_role().get_successor(self.candidacy.mode).expect("the predecessor permits this mode");
         let contents = ClaimContents {
+            role,
             epoch_id,
             predecessor,
             start,

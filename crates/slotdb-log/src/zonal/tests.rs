@@ -244,6 +244,7 @@ fn buckets_must_pass_more_rounds_after_each_fallback() {
 #[test]
 fn candidate_steps_down_if_its_scan_lacks_applied_batches() {
     let live = LiveEpoch {
+        role: Default::default(),
         id: EPOCH_ID,
         format_version: 3,
         zonal: Some(create_quorum(3)),
@@ -277,6 +278,7 @@ fn candidate_steps_down_if_its_scan_lacks_applied_batches() {
 #[test]
 fn collection_follows_the_floor_and_keeps_the_fences_of_ended_epochs() {
     let live = LiveEpoch {
+        role: Default::default(),
         id: EPOCH_ID,
         format_version: 3,
         zonal: Some(create_quorum(3)),

@@ -135,6 +135,7 @@ impl Reactor {
         self.context.peer_client.set_members(self.node.get_members());
         *self.context.older_format.lock() = self.node.get_older_format();
         self.context.has_rebuilding_index.store(self.node.has_rebuilding_index(), Ordering::Relaxed);
+        *self.context.mirror_status.lock() = self.node.get_mirror_status();
         *self.context.flow_status.lock() = self.node.get_flow_status();
         *self.context.zonal.leader_status.lock() = self.node.get_zonal_status();
         self.outputs.dispatch_outputs(&mut self.node);

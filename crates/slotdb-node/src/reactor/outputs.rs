@@ -24,6 +24,7 @@ pub struct Outputs {
     /// Dropping a sender closes its link after the queued messages.
     links: HashMap<PeerLink, mpsc::Sender<PeerMessage>>,
     scheduler: Option<SchedulerThread>,
+    mirror: crate::mirror::MirrorTasks,
 }
 
 impl Outputs {
@@ -34,6 +35,7 @@ impl Outputs {
             checkpoints,
             links: HashMap::default(),
             scheduler: None,
+            mirror: Default::default(),
         }
     }
 
@@ -90,6 +92,7 @@ impl Outputs {
                 }
                 Output::WriteCheckpoint { layers } => self.checkpoints.service.write_checkpoint(layers),
                 Output::ReloadCheckpoint => self.checkpoints.service.reload_checkpoint(),
+                Output::Mirror(output) => self.mirror.handle_output(&self.context, output),
                 Output::Release(memory) => drop(self.context.runtimes.background.spawn_blocking(move || drop(memory))),
                 Output::Stopped(result) => self.context.stop(result.map_err(Into::into)),
             }

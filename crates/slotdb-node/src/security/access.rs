@@ -181,6 +181,7 @@ impl Access {
             | Operation::CreatePinnedIndex { .. }
             | Operation::DropTable { .. }
             | Operation::DropIndex { .. } => self.check_level(Permission::Admin, "schema changes"),
+            Operation::SetMirror { .. } => self.check_level(Permission::Admin, "changes of the mirror"),
             Operation::Purge { .. } => self.check_level(Permission::Admin, "purges"),
             Operation::RetireWriters { .. } => self.check_level(Permission::Admin, "retiring writers"),
             Operation::SetRetention { .. } => self.check_level(Permission::Admin, "retention changes"),
@@ -203,6 +204,7 @@ impl Access {
             Query::Tables | Query::IndexBuilds | Query::Retention | Query::TableCreation { .. } => Ok(()),
             // The connection checks whether a named token owns the id.
             Query::IsDecided { .. } => Ok(()),
+            Query::Mirror { .. } => Ok(()),
             Query::KeyErasure { .. } => Err("purges".into()),
             Query::PurgeCheck { .. } | Query::WrittenHeads | Query::IsCommitted { .. } => Ok(()),
             Query::Conflicts { .. } => Err("listing conflicts, which holds rows of all tables".into()),

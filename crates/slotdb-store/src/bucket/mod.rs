@@ -14,6 +14,7 @@ mod http_client;
 mod http_errors;
 mod listing;
 mod measurement;
+mod mirror;
 mod options;
 mod probe;
 mod probe_paths;
@@ -58,6 +59,7 @@ use slotdb_format::time::Timestamp;
 
 pub use counters::RequestCounts;
 pub use measurement::{RequestOutcome, TimedRequest};
+pub use mirror::MirrorAccess;
 pub use options::{BucketError, BucketOptions, Credentials};
 pub use providers::{parse_bucket_url, parse_endpoint};
 pub(crate) use retry::retry_request;

@@ -213,7 +213,16 @@ async fn void_slots_past_the_end_of_an_idle_log_are_replaced_by_fences() {
         let (leader_address, batches) = (String::new(), Vec::new());
         match predecessor {
             None => Slot::Data { header, batches },
-            _ => Slot::Claim { header, start, leader_address, format_version: 3, predecessor, zonal: None, batches },
+            _ => Slot::Claim {
+                header,
+                start,
+                leader_address,
+                format_version: 3,
+                predecessor,
+                zonal: None,
+                role: Default::default(),
+                batches,
+            },
         }
     };
     cursor.epoch = LiveEpoch::from_claim(&create_slot(2, live, Some(previous)));

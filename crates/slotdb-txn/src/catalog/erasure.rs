@@ -26,7 +26,7 @@ impl Catalog {
             live_keyspaces: _,
             retention: Retention { history_ms: _, idempotency_key_ms: _ },
             first_writer_day: _,
-            extension: CatalogExtension { cluster_version: _, clock_log: _, v4_purge_position: _ },
+            extension: CatalogExtension { cluster_version: _, clock_log: _, v4_purge_position: _, mirror: _ },
         } = self;
         *purge_position = position.max(*purge_position);
         drops.hash_names(*purge_position);

@@ -5,6 +5,7 @@
 
 mod erasure;
 pub(crate) mod index;
+mod mirror;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -58,6 +59,7 @@ pub struct CatalogExtension {
     clock_log: ClockLog,
     /// The position of the last purge before version 5.
     v4_purge_position: Position,
+    mirror: mirror::MirrorState,
 }
 
 /// The layout of a catalog in a checkpoint. The position is the last purge's.
@@ -232,6 +234,7 @@ impl Catalog {
                 self.extension.cluster_version = decode_stored_value(value);
             }
             (CATALOG, CLOCK_LOG_KEY, Some(value)) => self.extension.clock_log = decode_stored_value(value),
+            (CATALOG, mirror::MIRROR_KEY, Some(value)) => self.extension.mirror.setting = decode_stored_value(value),
             (CATALOG, DROP_KEY, Some(value)) => {
                 let (name, position): (Name, _) = decode_stored_value(value);
                 if let Some(table) = self.remove_table(&name) {

@@ -55,7 +55,7 @@ impl Snapshot {
             Query::PurgeCheck { position } => {
                 self.catalog.check_purge_version(*position).map(|()| QueryResult::PurgeCheck)?
             }
-            Query::WrittenHeads | Query::IsCommitted { .. } => {
+            Query::WrittenHeads | Query::IsCommitted { .. } | Query::Mirror { .. } => {
                 return Err(InvalidInput::new("the end of the log cannot be read from a snapshot").into());
             }
             Query::KeyVerdict { idempotency_key } => self.find_key_verdict(idempotency_key).await?,

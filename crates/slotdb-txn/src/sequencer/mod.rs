@@ -374,6 +374,10 @@ fn evaluate_intent(view: &mut View<'_, '_>, intent: &Intent) -> Result<Decision,
         Operation::Abort => Ok(Outcome::Aborted.into()),
         Operation::ResolveKey(key) => idempotency::evaluate_with_key(view, key, None),
         Operation::Purge { position } => Decision::from_result(schema::start_purge(view, *position)),
+        Operation::SetMirror { mirror_id, is_new, setting } => {
+            let effect = view.catalog.create_mirror_effect(*mirror_id, *is_new, setting.as_deref());
+            Decision::from_result(effect.map(|effect| vec![effect]).map_err(Into::into))
+        }
         Operation::RetireWriters { first_day } => Decision::from_result(Ok(schema::retire_writers(view, *first_day))),
         Operation::SetRetention { history_ms, idempotency_key_ms } => {
             Decision::from_result(Ok(vec![schema::set_retention(view, *history_ms, *idempotency_key_ms)]))

@@ -61,6 +61,7 @@ impl WriteSummary {
             | Query::KeyErasure { .. }
             | Query::Retention
             | Query::PurgeCheck { .. }
+            | Query::Mirror { .. }
             | Query::WrittenHeads
             | Query::IsCommitted { .. }
             | Query::SplitKeys { .. }

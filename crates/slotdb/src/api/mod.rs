@@ -7,6 +7,7 @@ mod embedded;
 mod index_violations;
 mod keyed_run;
 mod keys;
+mod mirror;
 mod read;
 mod scan;
 mod schema;

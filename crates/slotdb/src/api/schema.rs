@@ -152,9 +152,10 @@ impl Database {
 
     /// Gives up the history before `position`, or before now, and returns that position. The values that were deleted or
     /// overwritten up to it are erased once [`RetentionStatus::erased_position`] has reached it.
-    /// It is invalid until an upgraded cluster has reached cluster version 5.
+    /// It is invalid until an upgraded cluster has reached cluster version 5, and is refused while a mirror does not follow.
     pub async fn start_purge(&self, position: Option<Position>) -> Result<Position> {
         self.check_purge(position).await?;
+        self.require_current_mirror().await?;
         let own_position = self.change_schema(Operation::Purge { position }).await?;
         Ok(position.unwrap_or(own_position))
     }
@@ -168,6 +169,17 @@ impl Database {
         }
         let query = Query::PurgeCheck { position: position.unwrap_or_default() };
         self.with_consistency(Consistency::Local).query(query).await.map(drop)
+    }
+
+    /// Logs the setting of the mirror `mirror_id`, or its removal. The `slotdb mirror` commands also prepare its prefix.
+    #[doc(hidden)]
+    pub async fn set_mirror(
+        &self,
+        mirror_id: crate::DatabaseId,
+        is_new: bool,
+        setting: Option<crate::model::MirrorSetting>,
+    ) -> Result<Position> {
+        self.change_schema(Operation::SetMirror { mirror_id, is_new, setting: setting.map(Box::new) }).await
     }
 
     /// Retires the writer ids that are dated `age_days` or more days ago, so that checkpoints delete their records.

@@ -348,7 +348,9 @@ impl ReadWriteTransaction {
             database.wait_until_folded().await?;
             let consistency = match database.consistency {
                 // Only this level makes the node wait for every overdue expiry, which later reads of the snapshot need.
-                Consistency::Strong | Consistency::StrongPage | Consistency::Local => Consistency::StrongSnapshot,
+                Consistency::Strong | Consistency::StrongPage | Consistency::Local | Consistency::Stale => {
+                    Consistency::StrongSnapshot
+                }
                 consistency => consistency,
             };
             let (position, result) = read(Database { consistency, merges_unfolded: false, ..database.clone() }).await?;

@@ -6,6 +6,7 @@
 mod allocation;
 mod filter;
 mod key;
+mod mirror;
 mod object;
 mod page;
 mod results;
@@ -16,6 +17,7 @@ mod writer;
 pub use allocation::JsonMutationResult;
 pub use filter::{JsonFilters, select_fields};
 pub use key::{JsonBound, JsonKey};
+pub use mirror::JsonMirrorStatus;
 pub use object::FromObject;
 pub use page::{JsonPage, write_page_fields};
 pub use results::{JsonConflict, JsonFailedCheck, JsonRow, JsonValue, JsonVerdict, estimate_row_bytes};

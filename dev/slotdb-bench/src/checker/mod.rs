@@ -99,6 +99,10 @@ pub enum ViolationKind {
     NodeCrash,
     /// The neighbour got an answer that its own writes rule out.
     WrongNeighbourAnswer,
+    /// A promoted mirror is not the log's state at its fork, or `lost-writes` does not list exactly the later verdicts.
+    WrongPromotion,
+    /// A primary has acknowledged a write although it had to stop for its promoted mirror.
+    AcknowledgedAfterPromotion,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -105,6 +105,15 @@ impl Node {
         })
     }
 
+    /// Makes the node serve the database at `url`, without zonal buckets.
+    pub fn set_bucket(&mut self, url: &str) {
+        self.arguments.retain(|argument| !argument.starts_with("--zonal-buckets"));
+        self.arguments
+            .iter_mut()
+            .filter(|argument| *argument == BUCKET_URL)
+            .for_each(|argument| *argument = url.to_owned());
+    }
+
     /// Where clients connect.
     pub fn get_client_address(&self) -> String {
         self.limited_link

@@ -20,6 +20,7 @@ use crate::cluster::{
 };
 use crate::faults::{FaultInjector, FaultName};
 use crate::history::{Clock, History};
+use crate::mirror::{Mirror, MirrorMode, MirrorResult};
 use crate::neighbour::{NeighbourArgs, NeighbourKind, NeighbourProcess, NeighbourReport};
 use crate::recovery::record_final_state;
 use crate::report::{Report, ReportArgs};
@@ -42,6 +43,9 @@ pub struct OnsaleArgs {
     /// Limit each node's traffic with clients, nodes and the store to this bandwidth in each direction (Linux).
     #[arg(long, value_name = "MBIT_PER_SECOND", value_parser = clap::value_parser!(u32).range(1..))]
     pub link_mbit: Option<u32>,
+    /// Add a mirror with two nodes, 20 ms away. The run ends with its promotion, and compares it with the log.
+    #[arg(long, value_enum, value_name = "MODE")]
+    pub mirror: Option<MirrorMode>,
     /// What goes wrong halfway through the measurement.
     #[arg(long, value_enum, default_value_t = FaultName::None)]
     pub fault: FaultName,
@@ -128,6 +132,13 @@ pub async fn run_onsale(mut args: OnsaleArgs) -> anyhow::Result<Report> {
         args.link_mbit.is_none() || (args.nodes > 0 && cfg!(target_os = "linux")),
         "--link-mbit needs Linux and --nodes 1 or more"
     );
+    ensure!(args.mirror.is_none() || args.nodes > 0, "--mirror needs --nodes 1 or more");
+    ensure!(
+        !fault.promotes_mirror()
+            || (args.mirror.is_some() && args.fault_count == 1 && args.load.route != RouteName::Direct),
+        "--fault {} needs --mirror, one fault, and another route than direct",
+        fault.get_name()
+    );
     args.load.idempotency_keys |= fault.needs_idempotency_keys();
     args.checker.require_success |= fault == FaultName::RollingRestart;
     if matches!(fault, FaultName::KillAfterFold | FaultName::KillAfterDirectAck) && args.load.route == RouteName::Auto {
@@ -146,10 +157,15 @@ async fn run_in_directory(args: &OnsaleArgs, directory: &Path) -> anyhow::Result
     let progress = Progress::start(&args.load);
     let cluster = Cluster::start(&args.create_cluster_options(), directory).await?;
     let bucket = Bucket::open(&create_bucket_options(&cluster.emulator.get_endpoint(), OWN_CLIENT_NAME))?;
-    let result =
-        Run { args, directory, cluster: &cluster, bucket: &bucket, progress: &progress }.measure_and_check().await;
-    cluster.kill_nodes().await?;
-    let crashes: Vec<String> = cluster.nodes.iter().flat_map(Node::take_crashes).collect();
+    let mirror = match args.mirror {
+        Some(MirrorMode::Async) => Some(Mirror::start(&cluster, &args.create_cluster_options(), directory).await?),
+        None => None,
+    };
+    let run = Run { args, directory, cluster: &cluster, mirror: mirror.as_ref(), bucket: &bucket, progress: &progress };
+    let result = run.measure_and_check().await;
+    let nodes = cluster.nodes.iter().chain(mirror.iter().flat_map(|mirror| &mirror.nodes));
+    futures::future::try_join_all(nodes.clone().map(Node::kill)).await?;
+    let crashes: Vec<String> = nodes.flat_map(Node::take_crashes).collect();
     cluster.stop().await?;
     let mut report = if crashes.is_empty() { result? } else { result.context(crashes.join("\n"))? };
     crashes.iter().for_each(|crash| report.violations.add(ViolationKind::NodeCrash, format_args!("{crash}")));
@@ -161,12 +177,14 @@ struct LoadResult {
     idle_put_rate: Option<f64>,
     resources: Vec<ResourceSample>,
     neighbour: NeighbourReport,
+    mirror: MirrorResult,
 }
 
 struct Run<'a> {
     args: &'a OnsaleArgs,
     directory: &'a Path,
     cluster: &'a Cluster,
+    mirror: Option<&'a Mirror<'a>>,
     bucket: &'a Bucket,
     progress: &'a Progress,
 }
@@ -189,11 +207,16 @@ impl Run<'_> {
             let result = self.run_load().await?;
             start.cancel();
             self.progress.set_phase("recovering from the bucket");
-            self.recover_on_new_node().await?;
+            if result.mirror.promotion.is_none() {
+                self.recover_on_new_node().await?;
+            }
+            let table_prefix = self.args.load.create_client_info().table_prefix;
+            let promoted = self.mirror.map(|mirror| mirror.read_promoted_state(&result.mirror, &table_prefix));
+            let promoted = futures::future::OptionFuture::from(promoted).await.transpose()?;
             stop.cancel();
-            Ok(result)
+            Ok((result, promoted))
         };
-        let (LoadResult { idle_put_rate, resources, neighbour }, ()) =
+        let ((LoadResult { idle_put_rate, resources, neighbour, mirror }, promoted), ()) =
             tokio::try_join!(work, archiver.map(|result| result?))?;
 
         self.progress.set_phase("checking the history");
@@ -206,6 +229,10 @@ impl Run<'_> {
         let mut report = Report::new(&history, check, &resources, &self.args.report)?;
         report.add_number("recovery_and_check_s", (Clock::start().now() - history.get_schedule().end).as_secs_f64());
         report.add_number("check_s", check_start.elapsed().as_secs_f64());
+        if let Some(promoted) = promoted {
+            mirror.add_figures(&mut report);
+            promoted.check_history(&mirror, &history, &archive, &mut report)?;
+        }
         report.add_figures(neighbour.figures);
         for answer in neighbour.wrong_answers {
             report.violations.add(ViolationKind::WrongNeighbourAnswer, format_args!("{answer}"));
@@ -249,7 +276,12 @@ impl Run<'_> {
             let Some(neighbour) = neighbour else { return Ok(NeighbourReport::default()) };
             neighbour.run_schedule(schedule).await
         };
-        let (neighbour, (), (), resources, ()) = tokio::try_join!(
+        let run_mirror = async {
+            let Some(mirror) = self.mirror else { return Ok(MirrorResult::default()) };
+            mirror.run_schedule(schedule, args.fault).await
+        };
+        let (mirror, neighbour, (), (), resources, ()) = tokio::try_join!(
+            run_mirror,
             run_neighbour,
             fleet.wait_until_done(schedule),
             injector.run_faults(args.fault, args.fault_count, &on_fault),
@@ -258,7 +290,7 @@ impl Run<'_> {
         )?;
         cluster.kill_nodes().await?;
         fleet.kill_all().await?;
-        Ok(LoadResult { idle_put_rate, resources, neighbour })
+        Ok(LoadResult { idle_put_rate, resources, neighbour, mirror })
     }
 
     async fn start_neighbour(&self) -> anyhow::Result<Option<NeighbourProcess>> {

@@ -71,11 +71,20 @@ pub enum FaultName {
     RollingRestart,
     /// All of the above that the storage profile allows except partial-store-failure, in random order, shortened, for the whole run.
     Random,
+    /// With --mirror: kill every node, and promote the mirror. The nodes return, for 2 s without access to the mirror.
+    RegionLoss,
+    /// With --mirror: no node reaches the mirror, which is promoted while they go on selling. They reach it 2 s later.
+    RegionCutOff,
 }
 
 impl FaultName {
     pub fn needs_proxies(self) -> bool {
         matches!(self, Self::IsolateLeader | Self::CutOffLeader | Self::LeaderReceivesNothing | Self::Random)
+    }
+
+    /// Such a fault ends the cluster, so [`crate::mirror`] injects it.
+    pub fn promotes_mirror(self) -> bool {
+        matches!(self, Self::RegionLoss | Self::RegionCutOff)
     }
 
     pub fn needs_zonal_buckets(self) -> bool {
@@ -94,7 +103,7 @@ impl FaultName {
         match self {
             Self::None => 0,
             Self::KillLeader | Self::PauseLeader | Self::StorageOutage | Self::KillAll | Self::StorageErrors => 1,
-            Self::ZonalBucketLoss => 1,
+            Self::ZonalBucketLoss | Self::RegionLoss | Self::RegionCutOff => 1,
             _ => 2,
         }
     }
@@ -152,14 +161,15 @@ impl<'a> FaultInjector<'a> {
     ) -> anyhow::Result<()> {
         let mut file = create_history_file(self.history_directory, "faults", self.load.create_client_info())?;
         match fault {
-            FaultName::None => {}
+            FaultName::None | FaultName::RegionLoss | FaultName::RegionCutOff => {}
             FaultName::Random => {
                 self.clock.sleep_until(self.schedule.measure_start).await;
                 let mut remaining = Vec::new();
                 while self.clock.now() + CAMPAIGN_END_MARGIN < self.schedule.end {
                     if remaining.is_empty() {
                         let all_faults = (FaultName::value_variants().iter().copied())
-                            .filter(|fault| self.cluster.has_zonal_buckets || !fault.needs_zonal_buckets());
+                            .filter(|fault| self.cluster.has_zonal_buckets || !fault.needs_zonal_buckets())
+                            .filter(|fault| !fault.promotes_mirror());
                         remaining.extend(all_faults.filter(|fault| {
                             !matches!(fault, FaultName::None | FaultName::Random | FaultName::PartialStoreFailure)
                         }));

@@ -143,7 +143,9 @@ impl FaultInjector<'_> {
                     self.cluster.wait_for_leader().await?;
                 }
             }
-            FaultName::None | FaultName::Random => unreachable!("{fault:?} is not one scenario"),
+            FaultName::None | FaultName::Random | FaultName::RegionLoss | FaultName::RegionCutOff => {
+                unreachable!("{fault:?} is not one scenario")
+            }
         }
         Ok(self.cluster.emulator.clear_faults().await?)
     }

@@ -26,11 +26,15 @@ pub enum Command {
 impl Command {
     /// `None` for a command to the regional bucket.
     pub fn get_zonal_bucket_id(&self) -> Option<ZonalBucketId> {
-        let path = match self {
+        split_zone_path(self.get_path()?).map(|(bucket_id, _)| bucket_id)
+    }
+
+    /// The first of its paths.
+    pub(super) fn get_path(&self) -> Option<&str> {
+        Some(match self {
             Self::Put { path, .. } | Self::Get { path, .. } | Self::List { directory: path, .. } => path,
             Self::Delete { paths } => paths.first()?,
-        };
-        split_zone_path(path).map(|(bucket_id, _)| bucket_id)
+        })
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod bucket;
 mod clock;
+mod mirror;
 mod network;
 mod queue;
 mod random;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 pub use bucket::{Bucket, BucketChange, Command, CommandResult};
 pub use clock::{Clock, get_true_timestamp};
+pub use mirror::{join_mirror_path, split_mirror_path};
 pub use network::{Host, Network, Packet, SocketId};
 pub use queue::EventQueue;
 pub use random::Random;

@@ -61,6 +61,8 @@ pub struct Store {
     pub faults: StoreFaults,
     /// The nodes whose commands all fail.
     pub disconnected_nodes: BTreeSet<usize>,
+    /// The nodes whose commands to the mirror all fail.
+    pub mirrorless_nodes: BTreeSet<usize>,
     /// The nodes whose PUTs take effect and are reported as failed.
     pub reply_losing_nodes: BTreeSet<usize>,
     /// The nodes whose PUTs time out without effect, while their other commands work.
@@ -113,7 +115,8 @@ impl Store {
             delay += retry_delay + self.draw_one_way_latency(&command, random) * 2;
             retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
         }
-        let is_reachable = self.zones.is_reachable(command.get_zonal_bucket_id(), call_id.node_index);
+        let is_reachable = self.zones.is_reachable(command.get_zonal_bucket_id(), call_id.node_index)
+            && !(self.mirrorless_nodes.contains(&call_id.node_index) && command.is_for_mirror());
         if self.disconnected_nodes.contains(&call_id.node_index) || !is_reachable {
             let is_timeout = random.draw_bool(0.5);
             queue.schedule_after(if is_timeout { random.draw_duration(200..=2000) } else { delay }, failure);
@@ -157,6 +160,7 @@ impl Store {
             true => (CommandResult::Failed, Vec::new()),
             false => self.bucket.apply_command(call.command, self.read_clock(queue.get_time())),
         };
+        result.remove_mirror_directory();
         if let CommandResult::Listed(objects) = &mut result
             && (!self.is_listing_ordered || bucket_id.is_some())
         {

@@ -95,7 +95,16 @@ fn create_claim(slot_number: SlotNumber, window: u32, start: LogHead) -> Slot {
     let header = create_claim_header(slot_number, window);
     let batches = vec![SealedBatch::seal(header.epoch_id, start, Timestamp(0), create_entries(1)).encoded];
     let leader_address = String::new();
-    Slot::Claim { header, start, leader_address, format_version: 2, predecessor: None, zonal: None, batches }
+    Slot::Claim {
+        header,
+        start,
+        leader_address,
+        format_version: 2,
+        predecessor: None,
+        zonal: None,
+        role: Default::default(),
+        batches,
+    }
 }
 
 fn create_claim_header(slot_number: SlotNumber, window: u32) -> EpochHeader {

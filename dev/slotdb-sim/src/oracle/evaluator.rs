@@ -67,7 +67,7 @@ impl Evaluator {
                     .map(|position| self.tables.purges.push((own_position, position)))
                     .ok_or_else(create_invalid_outcome)
             }
-            Operation::RetireWriters { .. } => Ok(()),
+            Operation::RetireWriters { .. } | Operation::SetMirror { .. } => Ok(()),
             Operation::Abort => Err(Outcome::Aborted),
         };
         self.create_verdict(result)

@@ -33,6 +33,21 @@ pub struct CommittedLog {
 }
 
 impl CommittedLog {
+    /// A log that starts at a checkpoint.
+    pub fn from_cursor(cursor: &LogCursor) -> Self {
+        let (LogCursor { head, resume_slot, window, .. }, epoch_id) =
+            (*cursor, cursor.epoch.expect("the cursor has an epoch").id);
+        let header = EpochHeader { slot_number: epoch_id.claim_slot, epoch_id, window, complete_below: SlotNumber(0) };
+        Self {
+            first_missing: resume_slot,
+            epochs: vec![(header, false)],
+            valid_slots: (epoch_id.claim_slot.0..resume_slot.0).map(|number| (SlotNumber(number), head)).collect(),
+            head,
+            committed_heads: [(head.position, head)].into(),
+            ..Self::default()
+        }
+    }
+
     /// Returns the batches that the slot commits.
     pub fn handle_slot_written(&mut self, slot_number: SlotNumber, bytes: &Bytes) -> CheckResult<Vec<EncodedBatch>> {
         if self.has_landed(slot_number) {

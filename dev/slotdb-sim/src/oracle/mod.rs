@@ -8,6 +8,7 @@ mod archive;
 mod drops;
 mod evaluator;
 mod log;
+mod mirror;
 mod objects;
 mod races;
 mod reads;
@@ -71,6 +72,7 @@ pub struct Oracle {
     pub now: Instant,
     pub statistics: Statistics,
     pub time_model: TimeModel,
+    pub mirror: mirror::MirrorModel,
     /// What the regional bucket alone has.
     log: CommittedLog,
     full_log: FullLog,

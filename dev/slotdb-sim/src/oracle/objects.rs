@@ -105,6 +105,9 @@ impl Oracle {
 
     /// `bucket` already reflects the change.
     pub fn check_bucket_change(&mut self, BucketChange { path, bytes }: BucketChange, bucket: &Bucket) -> CheckResult {
+        if let Some(path) = crate::environment::split_mirror_path(&path) {
+            return self.check_mirror_change(path, bytes, bucket);
+        }
         if let Some(name) = parse_zonal_name(&path) {
             return self.check_zonal_change(name, bytes);
         }

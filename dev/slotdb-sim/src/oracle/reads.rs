@@ -97,6 +97,7 @@ impl Oracle {
                 let expected = self.get_revealed_position(read.started_at - MAX_LOCAL_STALENESS);
                 require!(position >= expected, Freshness, "{read:?} returned position {position}; expected {expected}");
             }
+            Consistency::Stale => self.check_session(read, position, unfolded, session)?,
             Consistency::AtPosition(expected) => {
                 require!(position == expected, SnapshotRead, "{read:?} returned position {position}");
             }
@@ -127,7 +128,7 @@ impl Oracle {
         Ok(())
     }
 
-    fn check_snapshot(&self, query: &Query, response: &ReadResponse, unfolded: &[Insert]) -> CheckResult {
+    pub(super) fn check_snapshot(&self, query: &Query, response: &ReadResponse, unfolded: &[Insert]) -> CheckResult {
         let mut expected = self.evaluator.tables.execute_query(query, response.position, unfolded);
         let mut actual = response.result.clone();
         if let (Query::Scan { table, index, range, is_reverse, selection, .. }, QueryResult::Page { rows, remaining }) =

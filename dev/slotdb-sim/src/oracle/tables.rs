@@ -143,6 +143,7 @@ impl Tables {
             | Query::KeyErasure { .. }
             | Query::Retention
             | Query::PurgeCheck { .. }
+            | Query::Mirror { .. }
             | Query::WrittenHeads
             | Query::IsCommitted { .. }
             | Query::SplitKeys { .. }

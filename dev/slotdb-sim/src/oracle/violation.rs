@@ -37,6 +37,12 @@ pub enum Property {
     Compatibility,
     /// A process panicked, or reported damage in an intact bucket.
     NoCrash,
+    /// A mirror's log is a prefix of its primary's, and has every position that is reported as mirrored.
+    MirrorPrefix,
+    /// A promotion is final: the witness shows it first, and no copy follows it.
+    Promotion,
+    /// A primary whose mirror is promoted answers no client after an outage, or once it can read the witness.
+    OldPrimary,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

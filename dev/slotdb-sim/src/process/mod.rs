@@ -1,6 +1,7 @@
 //! Drivers that run the product's node and client state machines in the simulated environment.
 
 mod client;
+mod mirror;
 mod node;
 mod peer_requests;
 mod scheduler;
@@ -9,6 +10,7 @@ mod tasks;
 mod trigger;
 
 pub use client::{ClientProcess, ClientSettings};
+pub use mirror::{MIRROR_ID, OperatorCommand, PRIMARY_ID};
 pub use node::{Machine, NodeSettings};
 pub use storage::{EngineSettings, TaskQueue};
 pub use trigger::{CommandKind, Interruption, Trigger};

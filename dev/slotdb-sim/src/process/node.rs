@@ -40,6 +40,8 @@ pub struct NodeSettings {
     pub engine: EngineSettings,
     /// Whether any node of the run has a zonal policy at any time, so that there are zonal slots to collect.
     pub has_zones: bool,
+    /// The machine is in the mirror's region, and its nodes run on the mirror.
+    pub serves_mirror: bool,
 }
 
 pub struct Machine {
@@ -66,6 +68,8 @@ struct Process {
     /// Results that arrived during a pause.
     unread_results: Vec<(u64, CommandResult)>,
     scheduler: Option<SchedulerThread>,
+    mirror_tasks: super::mirror::MirrorTasks,
+    serves_mirror: bool,
     /// Below the latest version, the process stands for release 0.4.0.
     max_version: ClusterVersion,
 }
@@ -260,7 +264,20 @@ impl Machine {
         }
     }
 
-    fn handle_input(&mut self, input: Input, context: &mut Context) {
+    /// The command ends with the machine's process.
+    pub fn start_operator_command(&mut self, command: super::OperatorCommand, context: &mut Context) {
+        if let Some(process) = &self.process {
+            let seed = context.environment.random.draw_id() as u64;
+            super::mirror::start_operator_command(command, &process.tasks, self.settings.engine.tree, seed);
+            self.schedule_work(context);
+        }
+    }
+
+    pub fn get_node(&self) -> Option<&Node> {
+        self.process.as_ref()?.node.as_deref()
+    }
+
+    pub fn handle_input(&mut self, input: Input, context: &mut Context) {
         let true_time = context.environment.get_time();
         let node = self.process.as_mut().and_then(|process| process.node.as_mut());
         if let Some(node) = node.filter(|_| true_time >= self.inactive_until) {
@@ -323,7 +340,11 @@ impl Machine {
             }
             deadline = deadline.min(self.clock.to_true_time(node.handle_timeout(now)));
             *process.tasks.peer_client.members.lock() = node.get_members().clone();
-            context.oracle.check_applied_head(self.index, node.get_log_head())?;
+            match process.serves_mirror {
+                true => context.oracle.check_mirror_head(self.index, node.get_log_head())?,
+                false => context.oracle.check_applied_head(self.index, node.get_log_head())?,
+            }
+            context.oracle.check_mirror_status(self.index, &node.get_mirror_status())?;
             let version = node.get_cluster_version();
             require!(
                 version <= process.max_version,
@@ -375,6 +396,10 @@ impl Machine {
                     process.exchanges.send_response(socket_id, result, &mut context.environment);
                     continue;
                 }
+                TaskResult::Operator(command, result) => {
+                    context.oracle.mirror.command_results.push((command, result));
+                    continue;
+                }
                 TaskResult::Wake => {
                     deadline = true_time;
                     continue;
@@ -395,7 +420,14 @@ impl Machine {
                     };
                     let lease = context.environment.store.bucket.get_bytes(&ObjectName::Lease.to_string());
                     let renewed_at = lease.and_then(|bytes| decode_renewed_at(bytes));
-                    context.oracle.time_model.record_node_start(true_time, self.index, config.store_clock, renewed_at);
+                    if !process.serves_mirror {
+                        context.oracle.time_model.record_node_start(
+                            true_time,
+                            self.index,
+                            config.store_clock,
+                            renewed_at,
+                        );
+                    }
                     let lease = context.environment.store.bucket.get_object(&ObjectName::Lease.to_string()).cloned();
                     let legacy_clock = LegacyClock { lease, ..LegacyClock::default() };
                     process.node = Some(Box::new(Node::new(now, config, checkpoint, legacy_clock)));
@@ -419,7 +451,12 @@ impl Machine {
         while let Some(process) = &mut self.process
             && let Some((command, waiter)) = process.unsent_commands.pop_front()
         {
-            let kind = if context.triggers.is_empty() { None } else { CommandKind::classify_command(&command) };
+            let command = if process.serves_mirror { command.redirect_to_mirror() } else { command };
+            let kind = if context.triggers.is_empty() || command.is_for_mirror() {
+                None
+            } else {
+                CommandKind::classify_command(&command)
+            };
             let trigger = context.triggers.extract_if(.., |trigger| Some(trigger.kind) == kind).next();
             if let Some(trigger) = trigger.filter(|trigger| trigger.interruption == Interruption::PauseBefore) {
                 process.unsent_commands.push_front((command, waiter));
@@ -454,12 +491,17 @@ impl Process {
             unsent_commands: VecDeque::new(),
             unread_results: Vec::new(),
             scheduler: None,
+            mirror_tasks: super::mirror::MirrorTasks::new(settings.tuning.backlog_bytes),
+            serves_mirror: settings.serves_mirror,
             max_version: settings.tuning.max_cluster_version,
         }
     }
 
     /// Returns whether the node has stopped.
     fn handle_output(&mut self, node_index: usize, output: Output, context: &mut Context) -> CheckResult<bool> {
+        if !self.serves_mirror {
+            context.oracle.check_old_primary(node_index, &output)?;
+        }
         match output {
             Output::Respond { connection_id, response } => self.send_response(connection_id, response, context)?,
             Output::RespondCommitted { connection_id, run } => {
@@ -510,6 +552,7 @@ impl Process {
                 context.oracle.statistics.reload_count += 1;
                 self.tasks.open_checkpoint();
             }
+            Output::Mirror(output) => self.mirror_tasks.handle_output(output, &self.tasks, context),
             Output::Release(_) => {}
             Output::Stopped(Ok(())) => return Ok(true),
             Output::Stopped(Err(error)) => fail!(NoCrash, "node {node_index} stopped: {error}"),
@@ -523,6 +566,10 @@ impl Process {
         response: ClientResponse,
         context: &mut Context,
     ) -> CheckResult {
+        if self.serves_mirror {
+            context.oracle.mirror.responses.push(response);
+            return Ok(());
+        }
         context.oracle.check_response(&response)?;
         self.send_packet(Endpoint::Client(connection_id), Packet::Response(response), context);
         Ok(())

@@ -19,6 +19,7 @@ use slotdb_format::time::Instant;
 use slotdb_history::HistoryBucket;
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_lsm::table::{MemoryTableStore, ReadPriority, TableError, TableName, TableStore};
+use slotdb_mirror::MirrorBucket;
 
 use crate::environment::{Command, CommandResult, join_zone_path, split_zone_path};
 
@@ -39,6 +40,8 @@ pub struct EngineSettings {
 pub struct BucketClient {
     commands: Arc<Mutex<Vec<QueuedCommand>>>,
     timers: Arc<Mutex<Timers>>,
+    /// The commands go to the mirror of the process's database.
+    is_for_mirror: bool,
     /// A copy of each table that this client has tried to write and that has not been checked.
     pub written_tables: Arc<MemoryTableStore>,
 }
@@ -56,6 +59,10 @@ pub struct TaskQueue(pub Mutex<Vec<FutureObj<'static, ()>>>);
 type QueuedCommand = (Command, oneshot::Sender<CommandResult>);
 
 impl BucketClient {
+    pub fn to_mirror_client(&self) -> Self {
+        Self { is_for_mirror: true, ..self.clone() }
+    }
+
     pub fn take_commands(&self) -> Vec<QueuedCommand> {
         std::mem::take(&mut self.commands.lock())
     }
@@ -88,7 +95,7 @@ impl BucketClient {
 
     async fn execute_command(&self, command: Command) -> Result<CommandResult, StorageError> {
         let (sender, receiver) = oneshot::channel();
-        self.commands.lock().push((command, sender));
+        self.commands.lock().push((if self.is_for_mirror { command.redirect_to_mirror() } else { command }, sender));
         match receiver.await {
             Ok(CommandResult::Failed) | Err(_) => Err(StorageError::Unavailable("injected fault".to_owned())),
             Ok(result) => Ok(result),
@@ -177,9 +184,7 @@ impl HistoryBucket for BucketClient {
     }
 
     fn start_zonal_get(&self, name: ObjectName) -> BoxFuture<'static, StoreResponse> {
-        let client = self.clone();
-        let get = async move { client.execute_command(StoreRequest::Get(name).into()).await };
-        get.map(|result| result.map_or(StoreResponse::Failed, Into::into)).boxed()
+        self.start_request(StoreRequest::Get(name))
     }
 
     fn read_clock(&self) -> Instant {
@@ -191,6 +196,13 @@ impl HistoryBucket for BucketClient {
         let ((sender, receiver), due_at) = (oneshot::channel(), self.read_clock() + duration);
         self.timers.lock().pending.push((due_at, sender));
         receiver.map(drop).boxed()
+    }
+}
+
+impl MirrorBucket for BucketClient {
+    fn start_request(&self, request: StoreRequest) -> BoxFuture<'static, StoreResponse> {
+        let client = self.clone();
+        async move { client.execute_command(request.into()).await.map_or(StoreResponse::Failed, Into::into) }.boxed()
     }
 }
 

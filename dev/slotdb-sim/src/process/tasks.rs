@@ -38,6 +38,8 @@ use crate::workload::has_padding;
 pub enum TaskResult {
     /// The scheduler has the result of a load.
     Wake,
+    /// An operator's command has ended.
+    Operator(super::OperatorCommand, Result<(), StorageError>),
     Input(Input),
     /// `None` if the request was cancelled.
     PeerResponse(SocketId, Option<PeerResponse>),
@@ -76,11 +78,11 @@ pub struct Tasks {
     completions: Rc<RefCell<VecDeque<Completion>>>,
     pub bucket: BucketClient,
     pub peer_client: Arc<QueueingPeerClient>,
-    cache: Arc<TableCache>,
+    pub cache: Arc<TableCache>,
     history: Rc<History<BucketClient>>,
     /// `None` while a checkpoint is being written.
     checkpointer: Option<Box<Checkpointer>>,
-    engine_tasks: Arc<TaskQueue>,
+    pub engine_tasks: Arc<TaskQueue>,
     is_warming: bool,
     /// `None` while it runs. A new one then runs beside it, as that of another node would.
     collector: Option<Box<Collector>>,
@@ -127,6 +129,12 @@ impl Tasks {
         match request {
             PeerRequest::Echo(bytes) => async { PeerResponse::Echo(bytes) }.boxed_local(),
         }
+    }
+
+    /// For a task that has several results.
+    pub fn create_result_sender(&self) -> impl Fn(TaskResult) + use<> {
+        let completions = self.completions.clone();
+        move |result| completions.borrow_mut().push_back(Completion::Result(result))
     }
 
     pub fn complete_verdict(&self, job: VerdictJob) {

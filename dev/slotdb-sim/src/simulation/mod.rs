@@ -4,6 +4,7 @@
 
 mod erasure;
 mod faults;
+mod mirror;
 mod recovery;
 mod scenario;
 mod upgrade;
@@ -15,6 +16,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 pub use faults::{Fault, NodeFault, Target, ZoneFault, list_unannounced_kill_faults};
+pub use mirror::{MirrorEnding, MirrorReport, run_mirror_scenario};
 pub use scenario::Scenario;
 use slotdb_checkpoint::TABLE_DIRECTORY;
 use slotdb_format::cluster_version::ClusterVersion;
@@ -53,6 +55,8 @@ pub struct Simulation {
     scenario: Scenario,
     context: Context,
     machines: Vec<Machine>,
+    /// Their indexes follow those of `machines`.
+    mirror_machines: Vec<Machine>,
     clients: Vec<ClientProcess>,
     hasher: Xxh3Default,
     /// Prints each event to standard error.
@@ -76,6 +80,7 @@ impl Simulation {
                 zones: Default::default(),
                 faults: scenario.store_faults,
                 disconnected_nodes: Default::default(),
+                mirrorless_nodes: Default::default(),
                 reply_losing_nodes: Default::default(),
                 put_losing_nodes: Default::default(),
                 link_delays: Default::default(),
@@ -99,6 +104,7 @@ impl Simulation {
             scenario,
             context,
             machines,
+            mirror_machines: Vec::new(),
             clients,
             hasher: Xxh3Default::new(),
             is_traced: std::env::var_os(TRACE_VARIABLE).is_some(),
@@ -157,7 +163,8 @@ impl Simulation {
         if matches!(event, Event::ApplyCommand(_) | Event::CompleteCommand { .. }) {
             self.trace_event(&event);
         }
-        let context = &mut self.context;
+        let (context, mut machines) = (&mut self.context, self.machines.iter_mut().chain(&mut self.mirror_machines));
+        let mut get_machine = |index| machines.nth(index).expect("the event is of a machine");
         match event {
             Event::Receive(socket_id) => self.receive_packets(socket_id)?,
             Event::ApplyCommand(call) => {
@@ -172,9 +179,9 @@ impl Simulation {
             }
             Event::CompleteCommand { call_id, result } => {
                 let result = context.environment.request_faults.replace_result(call_id, result);
-                self.machines[call_id.node_index].handle_command_result(call_id.number, result, context);
+                get_machine(call_id.node_index).handle_command_result(call_id.number, result, context);
             }
-            Event::Wake(Host::Node(index)) => self.machines[index].handle_wake(context)?,
+            Event::Wake(Host::Node(index)) => get_machine(index).handle_wake(context)?,
             Event::Wake(Host::Client(index)) => self.clients[index].handle_wake(context)?,
         }
         Ok(())
@@ -183,7 +190,7 @@ impl Simulation {
     fn receive_packets(&mut self, socket_id: SocketId) -> CheckResult {
         let (now, network) = (self.get_time(), &self.context.environment.network);
         let (sender, receiver) = (network.get_host(socket_id.get_remote()), network.get_host(socket_id));
-        if matches!(receiver, Host::Node(index) if !self.machines[index].can_receive(now)) {
+        if matches!(receiver, Host::Node(index) if !self.get_machine_mut(index).0.can_receive(now)) {
             return Ok(());
         }
         while let Some(packet) = self.context.environment.network.receive_packet(socket_id, now) {
@@ -201,11 +208,19 @@ impl Simulation {
                 self.context.environment.queue.schedule_at(now, Event::Receive(socket_id.get_remote()));
             }
             match receiver {
-                Host::Node(index) => self.machines[index].handle_packet(socket_id, packet, &mut self.context),
+                Host::Node(index) => {
+                    let (machine, context) = self.get_machine_mut(index);
+                    machine.handle_packet(socket_id, packet, context)
+                }
                 Host::Client(index) => self.clients[index].handle_packet(socket_id, packet, &mut self.context)?,
             }
         }
         Ok(())
+    }
+
+    fn get_machine_mut(&mut self, index: usize) -> (&mut Machine, &mut Context) {
+        let mut machines = self.machines.iter_mut().chain(&mut self.mirror_machines);
+        (machines.nth(index).expect("the index is of a machine"), &mut self.context)
     }
 
     pub fn add_client(&mut self, settings: ClientSettings, workload: Workload) {

@@ -142,7 +142,7 @@ impl Simulation {
     }
 
     /// Clocks keep their offsets and rates, and late PUTs may still land.
-    fn end_faults(&mut self) {
+    pub(super) fn end_faults(&mut self) {
         self.inject_fault(Fault::HealNetwork);
         self.inject_fault(Fault::ReconnectStore);
         self.context.triggers.clear();
@@ -169,7 +169,7 @@ impl Simulation {
         self.wait_for_clients(|index, _| index >= first_client_index)
     }
 
-    fn wait_for_checkpoint(&mut self, expected: Position) -> CheckResult {
+    pub(super) fn wait_for_checkpoint(&mut self, expected: Position) -> CheckResult {
         self.wait_until(|simulation| {
             let position = simulation.context.oracle.get_checkpoint_position();
             Ok((position < expected).then(|| format!("the checkpoint is at {position}, before {expected}")))
@@ -197,7 +197,10 @@ impl Simulation {
 
     /// Runs until `find_wait_reason` returns `None`. A client does not even send the requests beyond its limit in flight,
     /// so each round of that queue that it finishes extends the timeout. A client that finishes none gains nothing.
-    fn wait_until(&mut self, find_wait_reason: impl Fn(&Self) -> CheckResult<Option<String>>) -> CheckResult {
+    pub(super) fn wait_until(
+        &mut self,
+        find_wait_reason: impl Fn(&Self) -> CheckResult<Option<String>>,
+    ) -> CheckResult {
         let (started_at, base_timeout) = (self.get_time(), self.get_progress_timeout());
         let round_duration = Duration::from_millis(self.scenario.put_latency_ms) * PUTS_PER_ROUND;
         let round_counts: Vec<_> = self.clients.iter().map(ClientProcess::count_queued_rounds).collect();

@@ -200,6 +200,7 @@ impl Scenario {
             retention: Retention { default_ms: 60_000, min_ms: 0, ..Retention::default() },
             checkpoint_poll_interval: Duration::from_secs(1),
             has_zones: false,
+            serves_mirror: false,
             engine: EngineSettings {
                 tree: TreeConfig::default(),
                 archive: ArchiveConfig::default(),
@@ -261,6 +262,7 @@ fn draw_node_settings(random: &mut Random) -> NodeSettings {
         tuning,
         engine: draw_engine_settings(random),
         has_zones: false,
+        serves_mirror: false,
     }
 }
 

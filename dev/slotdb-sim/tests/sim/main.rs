@@ -16,6 +16,7 @@ mod goal_model;
 mod history;
 mod idle;
 mod lagging_links;
+mod mirror;
 mod mirror_model;
 mod model_check;
 mod own_access;

@@ -160,6 +160,12 @@ impl ClientAdapter {
                 }
             }
             ClientRequest::Read { request_id, request: ReadRequest { query, consistency, .. } } => match *query {
+                Query::Mirror { .. } => {
+                    let result =
+                        Err(Refusal::Unavailable("it has release 0.4.0, which has no mirror; upgrade it".to_owned())
+                            .into());
+                    return Err(Box::new(ClientResponse::Read { request_id: *request_id, result }));
+                }
                 Query::Scan { selection: Some(_), .. } | Query::SplitKeys { .. } | Query::IsCommitted { .. } => {
                     let cause = match query {
                         Query::IsCommitted { .. } => "it has release 0.4.0, which cannot confirm a batch; upgrade it",
@@ -174,6 +180,7 @@ impl ClientAdapter {
                 }
                 // The position of the result is then after all batches in flight.
                 Query::WrittenHeads => (*query, *consistency) = (Query::Tables, Consistency::StrongSnapshot),
+                _ if *consistency == Consistency::Stale => *consistency = Consistency::Local,
                 _ => {}
             },
             _ => {}

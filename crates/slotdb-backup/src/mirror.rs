@@ -1,0 +1,142 @@
+//! Seeds a mirror, promotes it, and finds what the promotion has lost.
+use std::future::ready;
+
+use futures::TryStreamExt;
+use slotdb_checkpoint::{CheckpointBucket, StorageError, read_newest, require_floor};
+use slotdb_format::ids::{DatabaseId, Position};
+use slotdb_format::log::LogPoint;
+use slotdb_format::model::{Intent, MirrorSetting, Operation, Query, QueryResult};
+use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_format::stored::inbox::decode_inbox_object;
+use slotdb_format::stored::witness::{Witness, WitnessStatus};
+use slotdb_format::time::Timestamp;
+use slotdb_history::UncopiedBatches;
+use slotdb_lsm::compaction::TreeConfig;
+use slotdb_mirror::{Promotion, find_promotion, promote_mirror, read_witness};
+use slotdb_store::{HistoryScanner, ObjectClient, StorageConfig, create_table_cache, start_engine};
+use slotdb_txn::{Catalog, State};
+
+use crate::copy::DatabaseCopy;
+use crate::destination::{read_copy_id, require_finished_copy};
+use crate::fallback::open_source;
+use crate::inbox::{list_inbox, read_objects};
+use crate::restore::write_state;
+use crate::scan::create_scanner;
+
+/// Writes the state of the database `primary_id` at `position`, the end of a committed batch, into the empty prefix
+/// `mirror`. Returns the mirror's id. If the prefix already holds a mirror of that database, it copies nothing.
+pub async fn seed_mirror(
+    primary: &ObjectClient,
+    primary_id: DatabaseId,
+    position: Position,
+    mirror: &ObjectClient,
+    on_progress: &(dyn Fn(u64) + Sync),
+) -> Result<DatabaseId, StorageError> {
+    if let Some((witness, _)) = read_witness(mirror).await?
+        && (witness.primary_id, witness.status) == (primary_id, WitnessStatus::Attached)
+    {
+        require_finished_copy(mirror).await?;
+        return read_copy_id(mirror).await;
+    }
+    require_floor(primary).await?;
+    let point = Some(LogPoint::Position(position));
+    let (primary, checkpoint) = &open_source(primary, point).await?;
+    let mut copy = DatabaseCopy::start(primary, mirror, on_progress).await?;
+    copy.is_mirror = true;
+    let progress = checkpoint.record.history.purge;
+    let attempt = |newest, choice| write_state(primary, mirror, newest, choice, point, progress, ready(Ok(&copy)));
+    let (mut record, _) = checkpoint.run_attempts(primary, point, attempt).await?;
+    record.engine.next_due_at = Some(record.cursor.head.time);
+    let (mirror_id, view) = (copy.copy_id, record.cursor.get_role().view);
+    let witness = Witness { primary_id, mirror_id, view, status: WitnessStatus::Attached };
+    copy.require_ownership().await?;
+    let path = ObjectName::Witness.to_string();
+    match mirror.put_object(&path, witness.encode(), PutCondition::CreateOnly).await {
+        // The retry of a PUT whose reply was lost fails its condition.
+        Err(_) if read_witness(mirror).await?.is_some_and(|(stored, _)| stored == witness) => {}
+        result => result?,
+    }
+    Ok(copy.finish(record).await?.database_id)
+}
+
+/// Promotes the mirror `mirror_id` unless it has been. Also returns the log time of the fork, while its history starts there.
+pub async fn promote_database(
+    mirror: &ObjectClient,
+    mirror_id: DatabaseId,
+) -> Result<(Promotion, Option<Timestamp>), StorageError> {
+    // An unfinished seed must not end its primary.
+    futures::try_join!(require_floor(mirror), require_finished_copy(mirror))?;
+    let cache = create_table_cache(mirror.clone(), &StorageConfig::default());
+    let create_engine = || start_engine(cache.clone(), TreeConfig::default());
+    let (promotion, record) = promote_mirror(mirror, mirror_id, create_engine, rand::random_range).await?;
+    Ok((
+        promotion,
+        Some(record.get_oldest_head()).filter(|head| head.position == promotion.start_position).map(|head| head.time),
+    ))
+}
+
+/// Fails unless `mirror` was a mirror of the database `primary_id`, and its promotion has finished.
+pub async fn read_promotion(mirror: &ObjectClient, primary_id: DatabaseId) -> Result<Promotion, StorageError> {
+    let problem = match read_witness(mirror).await?.filter(|(witness, _)| witness.primary_id == primary_id) {
+        None => format!("the prefix holds no mirror of database {primary_id}"),
+        Some((Witness { status: WitnessStatus::Promoted, .. }, _)) => {
+            match find_promotion(&read_newest(mirror).await?.record) {
+                Some(promotion) => return Ok(promotion),
+                None => "the promotion of the mirror has not finished; run `slotdb promote` again".to_owned(),
+            }
+        }
+        Some(_) => "the mirror has not been promoted, so no write is lost".to_owned(),
+    };
+    Err(StorageError::InvalidArgument(problem))
+}
+
+/// The setting at the end of the regional log.
+pub async fn read_mirror_setting(client: &ObjectClient) -> Result<Option<MirrorSetting>, StorageError> {
+    let record = read_newest(client).await?.record;
+    let (mut catalog, head) = (Catalog::clone(&record.catalog), record.cursor.head);
+    let mut scanner = create_scanner(client, record, head, UncopiedBatches::Ignore);
+    while let Some(committed) = scanner.read_batch().await? {
+        committed
+            .batch
+            .iter_entries()
+            .flat_map(|(_, entry)| entry.effects)
+            .for_each(|effect| catalog.apply_effect(&effect));
+    }
+    Ok(catalog.get_mirror().cloned())
+}
+
+/// The inserts in the inbox of a sealed database that its log does not have. Any of them may have been acknowledged.
+pub async fn list_unfolded_inserts(client: &ObjectClient) -> Result<Vec<Intent>, StorageError> {
+    let objects: Vec<_> = read_objects(client, list_inbox(client).await?).try_collect().await?;
+    if objects.is_empty() {
+        return Ok(Vec::new());
+    }
+    let record = read_newest(client).await?.record;
+    let reader = record.open_reader(&create_table_cache(client.clone(), &StorageConfig::default()))?;
+    let (mut state, head) = (State::new(record.to_checkpoint(reader)), record.cursor.head);
+    let mut scanner = HistoryScanner::new(client.clone(), record.into(), head, UncopiedBatches::Ignore);
+    while let Some(batch) = scanner.read_batch().await? {
+        state.apply_committed(batch);
+    }
+    let (snapshot, mut inserts) = (state.get_snapshot(), Vec::new());
+    for object in objects {
+        let to_damage = |source| StorageError::Damaged { path: ObjectName::Inbox(object.name).to_string(), source };
+        for encoded in decode_inbox_object(&object.bytes).map_err(to_damage)? {
+            let submission = encoded.decode().map_err(to_damage)?;
+            for intent in submission.unfolded.into_iter().chain([submission.intent]) {
+                if !matches!(intent.operation, Operation::Insert(_)) || state.is_decided_in_memory(intent.id) {
+                    continue;
+                }
+                let response = snapshot.execute_query(&Query::IsDecided { intent_id: intent.id }, &[]).await;
+                if response.map_err(|error| StorageError::Unavailable(error.to_string()))?.result
+                    != QueryResult::IsDecided(true)
+                {
+                    inserts.push(intent);
+                }
+            }
+        }
+    }
+    inserts.sort_by_key(|intent| intent.id);
+    inserts.dedup_by_key(|intent| intent.id);
+    Ok(inserts)
+}

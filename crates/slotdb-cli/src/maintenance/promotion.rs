@@ -1,0 +1,129 @@
+//! `slotdb promote` and `slotdb lost-writes`.
+use std::process::ExitCode;
+
+use anyhow::{Context, bail, ensure};
+use serde::Serialize;
+use serde_json::json;
+use slotdb::json::{JsonKey, JsonValue};
+use slotdb::model::{Intent, Name, Operation};
+use slotdb_backup::{
+    LogEntry, list_unfolded_inserts, promote_database, read_mirror_setting, read_promotion, scan_log, seal_database,
+};
+use slotdb_format::log::DatabaseSeal;
+use slotdb_format::stored::witness::WitnessStatus;
+use slotdb_mirror::{Promotion, read_witness};
+use slotdb_store::{ObjectClient, StorageError};
+
+use super::Source;
+use super::log::{describe_entry, format_entry};
+use crate::data::output::{Incomplete, Printer, escape_controls, format_key, format_time, format_value};
+use crate::mirror::MirrorAccessArgs;
+
+#[derive(clap::Args)]
+pub struct PromoteArgs {
+    /// Give up the primary's writes that the mirror lacks. The mirror is asynchronous, so there may always be some.
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+#[derive(clap::Args)]
+pub struct LostWritesArgs {
+    /// The promoted mirror [default: the mirror of --bucket].
+    #[arg(long, value_name = "URL")]
+    mirror: Option<String>,
+    #[command(flatten)]
+    access: MirrorAccessArgs,
+}
+
+/// An insert on route `direct` that no leader has logged.
+#[derive(Serialize)]
+struct JsonStoredInsert {
+    intent_id: String,
+    table: Name,
+    key: JsonKey,
+    #[serde(flatten)]
+    value: JsonValue,
+}
+
+pub async fn run_promote(args: PromoteArgs, source: &Source, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    let url = &source.args.bucket;
+    let Some((witness, _)) = read_witness(&source.client).await? else {
+        bail!("{url} is not a mirror; pass the URL that `slotdb mirror add` was given as --bucket");
+    };
+    ensure!(
+        args.accept_loss || witness.status != WitnessStatus::Attached,
+        "a promotion loses the writes that {url} lacks, and ends database {} for good; pass --accept-loss",
+        witness.primary_id
+    );
+    source.bucket.select_checksum().await.with_context(|| format!("cannot write to {url}"))?;
+    let (Promotion { fork_position, start_position }, fork_time) =
+        promote_database(&source.client, witness.mirror_id).await.map_err(|error| match error {
+            StorageError::InvalidArgument(_) | StorageError::IncompleteCopy => anyhow::Error::from(error),
+            error => Incomplete::new(&error.into(), "the promotion may have begun; run the command again").into(),
+        })?;
+    let database_id = witness.mirror_id.to_string();
+    let result = json!({
+        "database_id": database_id, "fork_position": fork_position, "fork_time_ms": fork_time, "start_position": start_position,
+    });
+    printer.print_item(&result, |_| {
+        let time = fork_time.map(|time| format!(" of {}", format_time(time.0))).unwrap_or_default();
+        format!(
+            "{url} is promoted. It has the writes up to position {fork_position}{time}, and continues from position {start_position}\n\
+             database: {database_id}"
+        )
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub async fn list_lost_writes(
+    args: LostWritesArgs,
+    source: &Source,
+    printer: &mut Printer,
+) -> anyhow::Result<ExitCode> {
+    ensure!(!source.is_regional_only, "a seal must keep every acknowledged write, so it cannot use --regional-only");
+    let (client, primary_id) = (&source.client, source.database_id.context("the database has no readable id")?);
+    let url = match args.mirror {
+        Some(url) => url,
+        None => {
+            read_mirror_setting(client)
+                .await?
+                .context("--bucket has no mirror; name the promoted one with --mirror")?
+                .url
+        }
+    };
+    let mirror = ObjectClient::from_bucket(&args.access.open_bucket(&source.args.to_options(), &url)?);
+    let fork_position =
+        read_promotion(&mirror, primary_id).await.with_context(|| format!("cannot use {url}"))?.fork_position;
+    source.bucket.select_checksum().await.context("cannot write to --bucket")?;
+    let (_, last_position) = seal_database(client, &DatabaseSeal { successor: Some(url) }).await?;
+    let mut entry_count = 0;
+    let print_entry = |entry: LogEntry<'_>| {
+        if entry.entry.origin.is_some() {
+            entry_count += 1;
+            printer.print_item(&describe_entry(entry), format_entry)?;
+        }
+        anyhow::Ok(())
+    };
+    scan_log(client, Some(fork_position), u64::MAX, print_entry).await?;
+    let inserts = list_unfolded_inserts(client).await?;
+    let insert_count = inserts.len();
+    for Intent { id, operation, .. } in inserts {
+        let Operation::Insert(insert) = operation else { continue };
+        let (key, value) = (JsonKey(insert.key), JsonValue(insert.value));
+        printer.print_item(
+            &JsonStoredInsert { intent_id: id.to_string(), table: insert.table, key, value },
+            |insert| {
+                let (table, key, value) =
+                    (escape_controls(&insert.table), format_key(&insert.key), format_value(&insert.value.0));
+                format!("inbox\tstored\t{id}\n\t{table}\t{key}\t{value}")
+            },
+        )?;
+    }
+    printer.flush()?;
+    eprintln!(
+        "{} is sealed after position {last_position}; the mirror lacks {entry_count} verdicts after position {fork_position}, \
+         and {insert_count} stored inserts",
+        source.args.bucket
+    );
+    Ok(ExitCode::SUCCESS)
+}

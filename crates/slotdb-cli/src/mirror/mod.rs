@@ -1,0 +1,177 @@
+//! `slotdb mirror`: the commands that add, change and remove the mirror of a running database.
+mod access;
+mod status;
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use serde_json::json;
+use slotdb::model::{MirrorSetting, MirrorStatus, PrimaryStatus};
+use slotdb::{Database, Error};
+use slotdb_backup::seed_mirror;
+use slotdb_format::cluster_version::ClusterVersion;
+use slotdb_mirror::detach_mirror;
+use slotdb_store::{BucketOptions, ObjectClient, RETRY_TIMEOUT};
+
+pub use self::access::MirrorAccessArgs;
+pub use self::status::wait_for_mirror_erasure;
+use crate::bucket_args::BucketArgs;
+use crate::data::Invocation;
+use crate::data::output::{Incomplete, Printer};
+use crate::logging::start_maintenance_logging;
+use crate::maintenance::{create_progress_bar, require_database};
+
+#[derive(clap::Subcommand)]
+pub enum MirrorCommand {
+    /// Copy the database into an empty prefix, and make the leader copy each later commit there.
+    Add(Invocation<AddArgs>),
+    /// Change how far the mirror may lag.
+    Set(Invocation<SetArgs>),
+    /// Stop copying. The mirror's prefix stays, and can no longer be promoted.
+    Remove(Invocation<RemoveArgs>),
+    /// Show the mirror's position and lag.
+    Status(Invocation<crate::data::NoArgs>),
+}
+
+#[derive(clap::Args)]
+pub struct AddArgs {
+    /// An empty prefix in a bucket of another region.
+    #[arg(value_name = "URL")]
+    url: String,
+    #[command(flatten)]
+    bucket: BucketArgs,
+    #[command(flatten)]
+    access: MirrorAccessArgs,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct SetArgs {
+    /// Accept no write while the mirror lacks a commit of this age, such as 5s. An outage of the mirror then stops writes.
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    max_lag: Option<Duration>,
+    /// Accept writes at any lag, as a new mirror does.
+    #[arg(long)]
+    no_max_lag: bool,
+}
+
+#[derive(clap::Args)]
+pub struct RemoveArgs {
+    /// Do not mark the mirror as removed, because its bucket is lost. That mirror must never be promoted.
+    #[arg(long)]
+    force: bool,
+    /// The default of --mirror-endpoint.
+    #[arg(long, env = "SLOTDB_ENDPOINT", hide_env_values = true, value_name = "URL")]
+    endpoint: Option<String>,
+    #[command(flatten)]
+    access: MirrorAccessArgs,
+}
+
+pub fn run_mirror_command(command: MirrorCommand) -> anyhow::Result<ExitCode> {
+    start_maintenance_logging()?;
+    tokio::runtime::Runtime::new()?.block_on(async {
+        match command {
+            MirrorCommand::Add(invocation) => invocation.run_write(add_mirror).await,
+            MirrorCommand::Set(invocation) => invocation.run_write(set_max_lag).await,
+            MirrorCommand::Remove(invocation) => invocation.run_write(remove_mirror).await,
+            MirrorCommand::Status(invocation) => invocation.run(status::show_status).await,
+        }
+    })
+}
+
+async fn require_mirror(database: &Database) -> anyhow::Result<PrimaryStatus> {
+    match database.get_mirror_status().await? {
+        MirrorStatus::Primary(status) => Ok(*status),
+        MirrorStatus::Absent => bail!("the database has no mirror"),
+        MirrorStatus::Mirror { .. } => bail!("the node serves a mirror; run the command on a node of its primary"),
+    }
+}
+
+/// It may be run again after an interruption, once the seed is complete.
+async fn add_mirror(args: AddArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    let url = args.url;
+    let (bucket, mirror) = (args.bucket.open_bucket()?, args.access.open_bucket(&args.bucket.to_options(), &url)?);
+    let max_lag_ms = match database.get_mirror_status().await? {
+        MirrorStatus::Absent => None,
+        MirrorStatus::Primary(status) if status.setting.url == url => status.setting.max_lag_ms,
+        MirrorStatus::Primary(status) => bail!("the database has the mirror {}; remove it first", status.setting.url),
+        MirrorStatus::Mirror { .. } => {
+            bail!("the node serves a mirror, which cannot have a mirror before its promotion")
+        }
+    };
+    let node = database.get_status().await?;
+    ensure!(
+        node.cluster_version >= ClusterVersion::V5.to_number(),
+        "a mirror needs cluster version 5; upgrade every node, and wait until `slotdb status` shows that version"
+    );
+    let primary_id = require_database(&bucket, Some(node.database_id.parse()?))
+        .await
+        .context("the nodes serve another database than --bucket")?;
+    MirrorSetting { url: url.clone(), mirror_id: primary_id, max_lag_ms }.validate()?;
+    mirror.check_requirements().await.context("cannot use the mirror's bucket")?;
+    let (primary, client, progress) =
+        (ObjectClient::from_bucket(&bucket), ObjectClient::from_bucket(&mirror), create_progress_bar()?);
+    let mirror_id =
+        seed_mirror(&primary, primary_id, node.position, &client, &|count| progress.set_position(count)).await;
+    progress.finish_and_clear();
+    let mirror_id = mirror_id?;
+    let position =
+        database.set_mirror(mirror_id, true, Some(MirrorSetting { url: url.clone(), mirror_id, max_lag_ms })).await?;
+    wait_for_catch_up(database, position).await.map_err(|error| {
+        let advice = "the mirror is set, but has not caught up; give every node access to its bucket, or run `slotdb mirror remove`";
+        Incomplete::new(&error, advice)
+    })?;
+    let result = json!({ "url": url, "database_id": mirror_id.to_string(), "position": position });
+    printer.print_item(&result, |_| {
+        format!("{url} mirrors the database, and has reached position {position}\ndatabase: {mirror_id}")
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Waits for as long as the mirror advances.
+async fn wait_for_catch_up(database: &Database, position: slotdb::Position) -> anyhow::Result<()> {
+    let (mut mirrored_position, mut advanced_at) = (Default::default(), Instant::now());
+    loop {
+        let error = match database.wait_until_mirrored(position).await {
+            Err(error @ Error::Refused(_)) => error,
+            result => return Ok(result?),
+        };
+        let status = require_mirror(database).await?;
+        if std::mem::replace(&mut mirrored_position, status.mirrored_position) < mirrored_position {
+            advanced_at = Instant::now();
+        } else if status.error.is_some() || advanced_at.elapsed() >= RETRY_TIMEOUT {
+            return Err(status.error.map_or(error.into(), anyhow::Error::msg));
+        }
+    }
+}
+
+async fn set_max_lag(args: SetArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    let max_lag_ms = args.max_lag.map(slotdb_format::time::convert_to_ms);
+    let setting = MirrorSetting { max_lag_ms, ..require_mirror(database).await?.setting };
+    let position = database.set_mirror(setting.mirror_id, false, Some(setting)).await?;
+    let result = json!({ "max_lag_ms": max_lag_ms, "position": position });
+    printer.print_item(&result, |_| status::describe_max_lag(max_lag_ms))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn remove_mirror(args: RemoveArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    let MirrorSetting { url, mirror_id, .. } = require_mirror(database).await?.setting;
+    if !args.force {
+        let mirror =
+            args.access.open_bucket(&BucketOptions { endpoint: args.endpoint, ..BucketOptions::new(&url) }, &url)?;
+        let detach = async {
+            mirror.select_checksum().await?;
+            anyhow::Ok(detach_mirror(&ObjectClient::from_bucket(&mirror), mirror_id).await?)
+        };
+        detach.await.with_context(|| {
+            format!("cannot mark {url} as removed; if it is lost and was not promoted, use --force")
+        })?;
+    }
+    let position = database.set_mirror(mirror_id, false, None).await?;
+    let result = json!({ "url": url, "position": position });
+    printer.print_item(&result, |_| {
+        format!("{url} is no longer a mirror; no purge reaches it, so stop its nodes and delete the prefix")
+    })?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,278 @@
+//! A mirror on real processes. Each region has its own emulator, which refuses the other region's credentials.
+use std::process::Command;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use slotdb::{ConnectOptions, Database, Error, Position};
+use slotdb_emulator::{Fault, FaultKind};
+
+use crate::history::{create_secret, read_objects};
+use crate::process::{Output, SECRET_ACCESS_KEY, Server};
+use crate::store::*;
+
+const MIRROR: &str = "s3://west/mirror";
+/// The access key id with which one region's processes reach the other's bucket.
+const REMOTE_CLIENT: &str = "remote";
+const SHORT_TIMEOUT: [&str; 2] = ["--timeout-ms", "1500"];
+
+struct Regions {
+    east: Store,
+    west: Store,
+}
+
+/// A command in the region of `own`, whose mirror is in that of `other`.
+fn create_command(own: &Store, other: &Store, url: &str, arguments: &[&str]) -> Command {
+    let mut command = own.create_command(url, arguments);
+    command
+        .env("SLOTDB_MIRROR_ENDPOINT", other.emulator.get_endpoint())
+        .env("SLOTDB_MIRROR_AWS_ACCESS_KEY_ID", REMOTE_CLIENT);
+    command.env("SLOTDB_MIRROR_AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY);
+    command
+}
+
+fn start_node(own: &Store, other: &Store, url: &str) -> Server {
+    Server::start(&mut create_command(
+        own,
+        other,
+        url,
+        &["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", "200"],
+    ))
+}
+
+fn add_mirror(own: &Store, other: &Store, node: &Server, [url, mirror_url]: [&str; 2]) -> Output {
+    let mut command = create_command(own, other, url, &["mirror", "add", mirror_url, "--json"]);
+    Output::collect(command.env("SLOTDB_NODES", &node.addresses), b"")
+}
+
+fn get_status(node: &Server) -> Value {
+    run_client(node, &["mirror", "status"]).remove(0)
+}
+
+fn put_briefly(node: &Server, key: &str) -> Output {
+    node.run_client(&[&["put", "seats", key, "0"], &SHORT_TIMEOUT[..]].concat())
+}
+
+impl Regions {
+    /// A primary with seat 1 and a mirror.
+    fn start() -> (Self, Server) {
+        let regions = Self { east: Store::start(), west: Store::start() };
+        let node = regions.start_primary_node();
+        run_client(&node, &["create-table", "seats"]);
+        put_row(&node, &["seats", "1", "10"]);
+        add_mirror(&regions.east, &regions.west, &node, [LIVE, MIRROR]).expect_exit_code(0);
+        (regions, node)
+    }
+
+    fn start_primary_node(&self) -> Server {
+        start_node(&self.east, &self.west, LIVE)
+    }
+
+    fn start_mirror_node(&self) -> Server {
+        start_node(&self.west, &self.east, MIRROR)
+    }
+
+    /// Has no effect unless the primary uses the mirror's own credentials.
+    fn cut_off_mirror(&self) {
+        self.west.emulator.add_fault(Fault::new(FaultKind::Refuse).with_client(REMOTE_CLIENT)).unwrap();
+    }
+
+    fn run_promote(&self) -> Output {
+        self.west.run_command(MIRROR, &["promote", "--accept-loss", "--json"])
+    }
+
+    fn remove_mirror(&self, node: &Server, arguments: &[&str]) -> Output {
+        let mut command = node.create_client_command(&[&["mirror", "remove"], arguments].concat());
+        Output::collect(command.env("SLOTDB_MIRROR_ENDPOINT", self.west.emulator.get_endpoint()), b"")
+    }
+
+    fn wait_until_mirrored(&self, node: &Server, position: &Value, timeout_s: u64) -> slotdb::Result<()> {
+        self.east.runtime.block_on(async {
+            let options =
+                ConnectOptions { timeout: Duration::from_secs(60), discover_nodes: false, ..Default::default() };
+            let database = Database::connect_with_options([&node.addresses], options).await?;
+            database
+                .with_timeout(Duration::from_secs(timeout_s))
+                .wait_until_mirrored(Position(position.as_u64().unwrap()))
+                .await
+        })
+    }
+
+    fn send_http_request(&self, node: &Server, method: reqwest::Method, path: &str) -> (u16, String) {
+        self.east.runtime.block_on(async {
+            let client = reqwest::Client::builder().no_proxy().build().unwrap();
+            let response = client.request(method, format!("{}{path}", node.http_urls)).send().await.unwrap();
+            (response.status().as_u16(), response.text().await.unwrap())
+        })
+    }
+}
+
+#[test]
+fn promotion_keeps_the_mirrored_writes_and_lists_the_others() {
+    let (regions, primary) = Regions::start();
+    let (follower, mirror) = (regions.start_primary_node(), regions.start_mirror_node());
+    let kept_position = put_row(&follower, &["seats", "2", "20"]);
+    regions.wait_until_mirrored(&follower, &kept_position, 60).unwrap();
+    wait_until("the mirror's node has seat 2", || scan_values(&mirror, &["seats", "--stale"]) == json!([10, 20]));
+    put_briefly(&mirror, "9").expect_error("serves a mirror");
+    for flags in [&["scan", "seats"][..], &["scan", "seats", "--local"]] {
+        mirror.run_client(&[flags, &SHORT_TIMEOUT].concat()).expect_error("serves a mirror");
+    }
+
+    regions.cut_off_mirror();
+    let lost_position = put_row(&primary, &["seats", "3", "30"]);
+    assert!(matches!(regions.wait_until_mirrored(&follower, &lost_position, 2), Err(Error::Refused(_))));
+    regions.west.run_command(MIRROR, &["promote"]).expect_error("--accept-loss");
+    let promotion = regions.run_promote().expect_exit_code(0).parse_lines().remove(0);
+    assert!((kept_position.as_u64()..lost_position.as_u64()).contains(&promotion["fork_position"].as_u64()));
+    assert_eq!(
+        regions.run_promote().expect_exit_code(0).parse_lines()[0]["start_position"],
+        promotion["start_position"]
+    );
+    assert_eq!(scan_values(&mirror, &["seats"]), json!([10, 20]));
+    assert!(put_row(&mirror, &["seats", "3", "31"]).as_u64() > Some(1 << 40));
+
+    regions.west.emulator.clear_faults();
+    for node in [&primary, &follower] {
+        wait_until("the old primary stops", || {
+            node.run_client(&[&["scan", "seats"], &SHORT_TIMEOUT[..]].concat()).stderr.contains(MIRROR)
+        });
+        put_briefly(node, "4").expect_error("sealed");
+    }
+    regions.east.write_inbox_object(7, "stored", json!(70));
+    let lost_writes =
+        Output::collect(&mut create_command(&regions.east, &regions.west, LIVE, &["lost-writes", "--json"]), b"");
+    let lost_writes = lost_writes.expect_exit_code(0).parse_lines();
+    assert_eq!(lost_writes.len(), 2, "{lost_writes:?}");
+    assert_eq!((&lost_writes[0]["position"], &lost_writes[0]["rows"][0]["value"]), (&lost_position, &json!(30)));
+    assert_eq!(lost_writes[1]["value"], 70);
+
+    // The seal needs no witness.
+    drop((primary, follower));
+    regions.cut_off_mirror();
+    let restarted = regions.start_primary_node();
+    wait_until("the restarted node reads the seal", || put_briefly(&restarted, "4").stderr.contains("sealed"));
+
+    const RETURNED: &str = "s3://test/returned";
+    add_mirror(&regions.west, &regions.east, &mirror, [MIRROR, RETURNED]).expect_exit_code(0);
+    let result = regions.wait_until_mirrored(&mirror, &lost_position, 60);
+    assert!(matches!(&result, Err(Error::InvalidInput(cause)) if cause.0.contains("is lost")), "{result:?}");
+    regions.east.run_command(RETURNED, &["promote", "--accept-loss"]).expect_exit_code(0);
+    assert_eq!(scan_values(&start_node(&regions.east, &regions.west, RETURNED), &["seats"]), json!([10, 20, 31]));
+    regions.east.run_command(RETURNED, &["verify"]).expect_exit_code(0);
+    regions.west.run_command(MIRROR, &["verify"]).expect_exit_code(0);
+}
+
+#[test]
+fn outage_of_the_mirror_stops_only_a_restarted_cluster() {
+    let (regions, mut first) = Regions::start();
+    regions.cut_off_mirror();
+    let mut second = regions.start_primary_node();
+    put_row(&second, &["seats", "2", "20"]);
+    wait_until("the lag is over 3 s", || get_status(&second)["lag_ms"].as_u64() > Some(3000));
+    put_row(&first, &["seats", "3", "30"]);
+    let (_, metrics) = regions.send_http_request(&second, reqwest::Method::GET, "/metrics");
+    assert!(metrics.contains("slotdb_mirror_failing 1") && metrics.contains("slotdb_mirror_lag_seconds "), "{metrics}");
+
+    first.stop(Signal::KILL);
+    second.stop(Signal::KILL);
+    let mut restarted = regions.start_primary_node();
+    wait_until("the node waits for the witness", || get_status(&restarted)["is_awaiting_witness"] == true);
+    put_briefly(&restarted, "4").expect_error("witness");
+    assert_eq!(regions.send_http_request(&restarted, reqwest::Method::GET, "/readyz").0, 503);
+
+    // The new process has the missing batches only in the bucket.
+    regions.west.emulator.clear_faults();
+    let position = put_row(&restarted, &["seats", "4", "40"]);
+    let path = format!("/v1/wait-until-mirrored?position={position}&timeout_ms=60000");
+    assert_eq!(regions.send_http_request(&restarted, reqwest::Method::POST, &path).0, 200);
+    let mirror = regions.start_mirror_node();
+    assert_eq!(scan_values(&mirror, &["seats", "--stale"]), json!([10, 20, 30, 40]));
+    assert_eq!(
+        regions.send_http_request(&mirror, reqwest::Method::GET, "/v1/tables/seats/rows/4?consistency=stale").0,
+        200
+    );
+    regions.west.run_command(MIRROR, &["verify"]).expect_exit_code(0);
+
+    restarted.stop(Signal::KILL);
+    regions.cut_off_mirror();
+    let restarted = regions.start_primary_node();
+    regions.remove_mirror(&restarted, &["--force"]).expect_exit_code(0);
+    let position = put_row(&restarted, &["seats", "5", "50"]);
+    assert!(matches!(regions.wait_until_mirrored(&restarted, &position, 60), Err(Error::InvalidInput(_))));
+}
+
+#[test]
+fn maximum_lag_stops_writes_but_not_reads() {
+    let (regions, node) = Regions::start();
+    node.run_client(&["mirror", "set", "--max-lag", "10ms"]).expect_error("at least 1000 ms");
+    run_client(&node, &["mirror", "set", "--max-lag", "2s"]);
+    regions.cut_off_mirror();
+    put_briefly(&node, "2");
+    wait_until("the lag is over the limit", || get_status(&node)["lag_ms"].as_u64() > Some(2000));
+    put_briefly(&node, "3").expect_error("the maximum lag is 2000 ms");
+    assert_eq!(scan_values(&node, &["seats"])[0], 10);
+    run_client(&node, &["mirror", "set", "--no-max-lag"]);
+    put_row(&node, &["seats", "3", "30"]);
+}
+
+#[test]
+fn purge_erases_the_mirror_or_fails() {
+    let (regions, node) = Regions::start();
+    let _mirror = regions.start_mirror_node();
+    let position = put_row(&node, &["seats", "2", &json!(create_secret("deleted")).to_string()]);
+    regions.wait_until_mirrored(&node, &position, 60).unwrap();
+    wait_until("the mirror has a checkpoint", || {
+        get_status(&node)["checkpoint_position"].as_u64() >= position.as_u64()
+    });
+    regions.cut_off_mirror();
+    run_client(&node, &["delete", "seats", "2"]);
+    node.run_client(&[&["purge", "--yes"], &SHORT_TIMEOUT[..]].concat()).expect_error("cannot purge while the mirror");
+    assert_eq!(run_client(&node, &["retention"])[0]["purge_position"], 0);
+    assert!(read_objects(&regions.west, MIRROR).0.contains("deleted"));
+
+    regions.west.emulator.clear_faults();
+    wait_until("the mirror follows", || get_status(&node)["error"].is_null());
+    run_client(&node, &["purge", "--yes"]);
+    for (store, url) in [(&regions.west, MIRROR), (&regions.east, LIVE)] {
+        assert!(read_objects(store, url).0.is_empty(), "{url}");
+    }
+}
+
+#[test]
+fn commands_refuse_a_prefix_of_the_wrong_kind() {
+    let (regions, node) = Regions::start();
+    add_mirror(&regions.east, &regions.west, &node, [LIVE, MIRROR]).expect_exit_code(0);
+    add_mirror(&regions.east, &regions.west, &node, [LIVE, "s3://west/other"]).expect_error("remove it first");
+    regions.east.run_command(LIVE, &["promote", "--accept-loss"]).expect_error("is not a mirror");
+    regions.west.run_command(MIRROR, &["seal", "--no-successor", "--yes"]).expect_error("is a mirror");
+    Output::collect(&mut create_command(&regions.east, &regions.west, LIVE, &["lost-writes"]), b"")
+        .expect_error("has not been promoted");
+
+    // Neither a copy of the primary nor one of the mirror writes to the mirror, or is one.
+    for (store, other, url) in [(&regions.east, &regions.west, LIVE), (&regions.west, &regions.east, MIRROR)] {
+        store.run_command(url, &["restore", "--to", "s3://test/restored"]).expect_exit_code(0);
+        let restored = start_node(store, other, "s3://test/restored");
+        put_row(&restored, &["seats", "2", "20"]);
+        assert_eq!(
+            (get_status(&restored), scan_values(&restored, &["seats"])),
+            (json!({"role": "unmirrored"}), json!([10, 20]))
+        );
+    }
+
+    regions.remove_mirror(&node, &[]).expect_exit_code(0);
+    regions.run_promote().expect_error("has been removed");
+    add_mirror(&regions.east, &regions.west, &node, [LIVE, MIRROR]).expect_error("not empty");
+    put_row(&node, &["seats", "3", "30"]);
+}
+
+#[test]
+fn deleted_mirror_confirms_no_position() {
+    let (regions, node) = Regions::start();
+    regions.west.emulator.empty_bucket("west").unwrap();
+    wait_until("the node notices", || {
+        get_status(&node)["error"].as_str().is_some_and(|error| error.contains("no object witness"))
+    });
+    let position = put_row(&node, &["seats", "2", "20"]);
+    assert!(matches!(regions.wait_until_mirrored(&node, &position, 2), Err(Error::Refused(_))));
+}

@@ -1,0 +1,33 @@
+//! What a node of a primary asks of its driver for the mirror, whose bucket only the driver can reach.
+use slotdb_format::ids::{DatabaseId, Position};
+use slotdb_format::log::{DatabaseSeal, LogCursor, SealedBatch};
+use slotdb_format::model::MirrorSetting;
+use slotdb_format::stored::witness::WitnessReading;
+use slotdb_format::time::Instant;
+use slotdb_format::wire::MirrorProgress;
+
+pub enum MirrorOutput {
+    /// Answer it with [`MirrorInput::Witness`].
+    ReadWitness {
+        setting: MirrorSetting,
+        sent_at: Instant,
+    },
+    /// Start the copy task, in place of any other, and give its reports as [`MirrorInput::Progress`].
+    StartCopy {
+        setting: MirrorSetting,
+        /// The last that this node has heard of the mirror's log.
+        cursor: Option<Box<LogCursor>>,
+        /// The end of this node's log.
+        position: Position,
+    },
+    /// Committed batches for the running copy task.
+    Copy(Vec<SealedBatch>),
+    StopCopy,
+    /// The mirror has been promoted. Seal this database's log, and retry until that succeeds.
+    SealLog(DatabaseSeal),
+}
+
+pub enum MirrorInput {
+    Witness { mirror_id: DatabaseId, sent_at: Instant, reading: WitnessReading },
+    Progress(MirrorProgress),
+}

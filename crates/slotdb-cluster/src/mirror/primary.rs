@@ -1,0 +1,154 @@
+//! What a node of a primary knows of its mirror. Every node reads the witness, and the leader runs the copy.
+use slotdb_format::ids::Position;
+use slotdb_format::log::SealedBatch;
+use slotdb_format::model::{MirrorSetting, PrimaryStatus};
+use slotdb_format::stored::lease::RENEWAL_INTERVAL;
+use slotdb_format::stored::witness::{WitnessReading, WitnessStatus};
+use slotdb_format::time::{Instant, Timestamp};
+use slotdb_format::wire::{MIRROR_SLOT_INTERVAL, MirrorProgress};
+
+use crate::node::effects::Effects;
+use crate::replica::Replica;
+use crate::wire::PeerMessage;
+use crate::{MirrorOutput, Output};
+
+/// A follower asks for the progress this many times more often while a client waits for it.
+const WAITING_REQUEST_FACTOR: u32 = 5;
+
+pub(crate) struct MirrorLink {
+    pub setting: MirrorSetting,
+    pub progress: MirrorProgress,
+    /// The latest answer, with the time of its request.
+    witness: Option<(Instant, WitnessReading)>,
+    next_witness_read_at: Instant,
+    progress_requested_at: Instant,
+    /// While the copy task runs, the end of the batches that it has been given.
+    queued_position: Option<Position>,
+    /// The log time of this node's state when it learned of the mirror.
+    start_time: Timestamp,
+}
+
+impl MirrorLink {
+    pub fn new(setting: MirrorSetting, start_time: Timestamp) -> Self {
+        Self {
+            progress: MirrorProgress { mirror_id: setting.mirror_id, ..MirrorProgress::default() },
+            setting,
+            witness: None,
+            next_witness_read_at: Instant(0),
+            progress_requested_at: Instant(0),
+            queued_position: None,
+            start_time,
+        }
+    }
+
+    pub fn read_witness_if_due(&mut self, now: Instant, effects: &mut Effects) {
+        if now >= self.next_witness_read_at {
+            self.next_witness_read_at = now + RENEWAL_INTERVAL;
+            effects.push(Output::Mirror(MirrorOutput::ReadWitness { setting: self.setting.clone(), sent_at: now }));
+        }
+    }
+
+    pub fn record_witness(&mut self, sent_at: Instant, reading: WitnessReading) {
+        if self.witness.as_ref().is_none_or(|(previous_at, _)| *previous_at < sent_at) {
+            let previous_error = self.find_witness_error();
+            self.witness = Some((sent_at, reading));
+            if let Some(error) = self.find_witness_error().filter(|error| Some(error) != previous_error.as_ref()) {
+                tracing::warn!(mirror = self.setting.url, "{error}");
+            }
+        }
+        if self.is_mirror_gone() {
+            self.progress = MirrorProgress { mirror_id: self.setting.mirror_id, ..MirrorProgress::default() };
+        }
+    }
+
+    pub fn record_progress(&mut self, report: MirrorProgress) {
+        if report.mirror_id == self.setting.mirror_id && !self.is_mirror_gone() {
+            self.progress.merge_report(report);
+        }
+    }
+
+    /// Whether the prefix holds nothing that a promotion could use.
+    fn is_mirror_gone(&self) -> bool {
+        matches!(self.witness, Some((_, WitnessReading::Foreign(_) | WitnessReading::Found(WitnessStatus::Detached))))
+    }
+
+    fn find_witness_error(&self) -> Option<String> {
+        let cause = match &self.witness.as_ref()?.1 {
+            WitnessReading::Foreign(cause) | WitnessReading::Unavailable(cause) => cause,
+            WitnessReading::Found(WitnessStatus::Detached) => {
+                "its removal has begun, and `slotdb mirror remove` completes it"
+            }
+            WitnessReading::Found(_) => return None,
+        };
+        Some(format!("cannot use the mirror: {cause}"))
+    }
+
+    /// A follower's request to its leader.
+    pub fn poll_progress_request(
+        &mut self,
+        now: Instant,
+        has_waiters: bool,
+        effects: &mut Effects,
+    ) -> Option<PeerMessage> {
+        let interval = MIRROR_SLOT_INTERVAL / if has_waiters { WAITING_REQUEST_FACTOR } else { 1 };
+        effects.poll_deadline(now, self.progress_requested_at + interval).then(|| {
+            self.progress_requested_at = now;
+            PeerMessage::RequestMirrorProgress { requested_at: now }
+        })
+    }
+
+    /// Call it on an active leader. `uncommitted` is empty except with a planted bug.
+    pub fn run_copy(&mut self, replica: &Replica, uncommitted: Vec<SealedBatch>, effects: &mut Effects) {
+        if self.is_mirror_gone() {
+            return self.stop_copy(effects);
+        }
+        let mirrored_position = self.get_mirrored_position();
+        let queued_position = self.queued_position.get_or_insert_with(|| {
+            let (setting, cursor) = (self.setting.clone(), self.progress.cursor.map(Box::new));
+            effects.push(Output::Mirror(MirrorOutput::StartCopy {
+                setting,
+                cursor,
+                position: replica.state.get_position(),
+            }));
+            mirrored_position
+        });
+        let uncommitted = uncommitted.into_iter().filter(|batch| batch.get_head().position > *queued_position);
+        let batches: Vec<_> = replica.iter_backlog(*queued_position).cloned().chain(uncommitted).collect();
+        if let Some(last) = batches.last() {
+            *queued_position = last.get_head().position;
+            effects.push(Output::Mirror(MirrorOutput::Copy(batches)));
+        }
+    }
+
+    pub fn stop_copy(&mut self, effects: &mut Effects) {
+        if self.queued_position.take().is_some() {
+            effects.push(Output::Mirror(MirrorOutput::StopCopy));
+        }
+    }
+
+    pub fn get_mirrored_position(&self) -> Position {
+        self.progress.cursor.map_or(Position(0), |cursor| cursor.head.position)
+    }
+
+    /// `log_time` is the present one. Once the first missing batch has left memory, its predecessor's time stands for it.
+    pub fn get_lag_ms(&self, replica: &Replica, log_time: Timestamp) -> u64 {
+        let missing_time = match self.progress.cursor.map(|cursor| cursor.head) {
+            Some(head) if head.position >= replica.state.get_position() => return 0,
+            Some(head) => replica.find_batch(head.position.next()).map_or(head.time, |batch| batch.time),
+            None => self.start_time,
+        };
+        log_time.0.saturating_sub(missing_time.0)
+    }
+
+    pub fn get_status(&self, lag_ms: u64, is_awaiting_witness: bool) -> PrimaryStatus {
+        PrimaryStatus {
+            setting: self.setting.clone(),
+            mirrored_position: self.get_mirrored_position(),
+            lag_ms,
+            checkpoint_position: self.progress.checkpoint_position,
+            erased_position: self.progress.erased_position,
+            error: self.find_witness_error().or_else(|| self.progress.error.clone()),
+            is_awaiting_witness,
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! A database's mirror in another bucket: its setting, and how far it has followed.
+use serde::{Deserialize, Serialize};
+
+use super::InvalidInput;
+use crate::ids::{DatabaseId, Position};
+use crate::time::Timestamp;
+
+/// A seal names the URL, and must fit in a handshake message.
+const MAX_URL_BYTES: usize = 2048;
+/// A healthy mirror is a few hundred ms behind, so a lower limit would stop writes.
+const MIN_LAG_LIMIT_MS: u64 = 1000;
+
+/// Part of the catalog, and so of the stored format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MirrorSetting {
+    /// Its endpoint and credentials are each node's own settings.
+    pub url: String,
+    /// The id of the database at `url`, which differs from the primary's.
+    pub mirror_id: DatabaseId,
+    /// Nodes accept no write while the mirror lacks a commit of this age.
+    pub max_lag_ms: Option<u64>,
+}
+
+/// What one node knows of the mirror.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MirrorStatus {
+    /// The database has no mirror, and is none.
+    #[default]
+    Absent,
+    Primary(Box<PrimaryStatus>),
+    /// The node serves a mirror.
+    Mirror {
+        /// The end of the log that the node has applied, and its log time.
+        position: Position,
+        time_ms: Timestamp,
+        /// A promotion has ended the log, and has not finished.
+        is_promoting: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrimaryStatus {
+    pub setting: MirrorSetting,
+    /// A promotion keeps every entry up to this one. 0 until a leader has reached the mirror.
+    pub mirrored_position: Position,
+    /// The age of the oldest commit that the mirror is not known to have. 0 if it has all.
+    pub lag_ms: u64,
+    /// That of the mirror's newest checkpoint. It advances only while a node runs there.
+    pub checkpoint_position: Position,
+    /// The purges up to this position have finished in the mirror's bucket.
+    pub erased_position: Position,
+    /// Why the leader cannot copy, or this node cannot read the witness.
+    pub error: Option<String>,
+    /// The node serves no request until it has read the witness.
+    pub is_awaiting_witness: bool,
+}
+
+impl MirrorSetting {
+    pub fn validate(&self) -> Result<(), InvalidInput> {
+        let byte_count = self.url.len();
+        if !(1..=MAX_URL_BYTES).contains(&byte_count) {
+            return Err(InvalidInput(format!(
+                "the mirror's URL has {byte_count} bytes, but must have 1 to {MAX_URL_BYTES}"
+            )));
+        }
+        match self.max_lag_ms.filter(|max_lag_ms| *max_lag_ms < MIN_LAG_LIMIT_MS) {
+            Some(max_lag_ms) => Err(InvalidInput(format!(
+                "the maximum lag is {max_lag_ms} ms, but must be at least {MIN_LAG_LIMIT_MS} ms"
+            ))),
+            None => Ok(()),
+        }
+    }
+}

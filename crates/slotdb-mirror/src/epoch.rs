@@ -1,0 +1,136 @@
+//! Runs an [`Epoch`] in a mirror's log.
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use slotdb_checkpoint::StorageError;
+use slotdb_format::cluster_version::ClusterVersion;
+use slotdb_format::ids::NodeId;
+use slotdb_format::log::{EpochMode, LogCursor, SealedBatch};
+use slotdb_format::store::{StoreRequest, StoreResponse};
+use slotdb_format::stored::lease::RENEWAL_INTERVAL;
+use slotdb_format::time::Instant;
+use slotdb_history::{HistoryBucket, LogScanner, UncopiedBatches};
+use slotdb_log::{Candidacy, Epoch, EpochEvent, EpochTag, HedgeDelays, LogError, LogTail, LogWriter, SlotPolicy};
+
+/// It covers a PUT of 0.8 s. Each round of a mirror's node reads this many missing slots.
+const COPY_WINDOW: u32 = 8;
+/// A takeover fails once the bucket has answered nothing for this many renewal intervals.
+const TAKEOVER_TIMEOUT_FACTOR: u32 = 20;
+
+pub trait MirrorBucket: HistoryBucket {
+    /// One attempt.
+    fn start_request(&self, request: StoreRequest) -> BoxFuture<'static, StoreResponse>;
+}
+
+/// Dropping it cancels its requests.
+pub(crate) struct MirrorEpoch<B> {
+    bucket: B,
+    tail: LogTail,
+    epoch: Epoch,
+    requests: FuturesUnordered<BoxFuture<'static, (EpochTag, StoreResponse)>>,
+    answered_at: Instant,
+}
+
+pub(crate) enum TakeoverResult<B> {
+    Active(Box<MirrorEpoch<B>>),
+    /// The log's epoch at this cursor permits no claim in the mode, or another process has taken over first.
+    Refused(LogCursor),
+}
+
+impl<B: MirrorBucket> MirrorEpoch<B> {
+    /// Reads the log from `cursor` to its end, and claims it. `on_batch` gets the committed batches on the way.
+    /// `node_id` must be new, since the epoch does not know the claims of an earlier one.
+    ///
+    /// Without the read, a claim could choose the slot of an epoch that has no data, and the fences could depose the
+    /// leader of a promoted mirror.
+    pub async fn take_over(
+        bucket: B,
+        cursor: LogCursor,
+        (node_id, mode): (NodeId, EpochMode),
+        mut on_batch: impl FnMut(SealedBatch),
+    ) -> Result<TakeoverResult<B>, StorageError> {
+        let mut scanner = LogScanner::new(bucket.clone(), cursor, UncopiedBatches::Ignore);
+        loop {
+            match scanner.read_batch().await {
+                Ok(Some(batch)) => on_batch(batch),
+                Ok(None) => break,
+                Err(StorageError::NotRetained { .. }) => return Ok(TakeoverResult::Refused(cursor)),
+                Err(error) => return Err(error),
+            }
+        }
+        let tail = scanner.into_tail();
+        if tail.get_cursor().get_role().get_successor(mode).is_none() {
+            return Ok(TakeoverResult::Refused(tail.get_cursor()));
+        }
+        let policy =
+            SlotPolicy { window: if mode == EpochMode::Copy { COPY_WINDOW } else { 1 }, ..SlotPolicy::default() };
+        let started_below = tail.get_end_slot();
+        let mut epoch = Epoch::new(
+            &tail,
+            Candidacy { node_id, policy, mode, started_below, is_leader_alive: true, ..Candidacy::default() },
+        );
+        epoch.raise_cluster_version(ClusterVersion::V5);
+        let mut epoch =
+            Box::new(Self { answered_at: bucket.read_clock(), bucket, tail, epoch, requests: FuturesUnordered::new() });
+        let is_active = epoch.claim_log(on_batch).await?;
+        Ok(if is_active { TakeoverResult::Active(epoch) } else { TakeoverResult::Refused(epoch.get_read_cursor()) })
+    }
+
+    /// Returns whether the claim is valid.
+    async fn claim_log(&mut self, mut on_batch: impl FnMut(SealedBatch)) -> Result<bool, StorageError> {
+        loop {
+            while let Some(batch) = self.tail.poll_committed()? {
+                on_batch(batch);
+            }
+            if let Some((_, seal)) = self.tail.get_seal() {
+                return Err(LogError::Sealed(seal.clone()).into());
+            }
+            if self.epoch.is_active() {
+                return Ok(true);
+            }
+            let (now, timeout) = (self.bucket.read_clock(), RENEWAL_INTERVAL * TAKEOVER_TIMEOUT_FACTOR);
+            if now - self.answered_at >= timeout {
+                return Err(StorageError::Unavailable(format!("the mirror has answered no request for {timeout:?}")));
+            }
+            if self.epoch.is_claim_due(&self.tail) {
+                match self.epoch.send_claim(now, &mut self.tail) {
+                    Err(LogError::WrongMode(_)) => return Ok(false),
+                    result => result?,
+                }
+            }
+            if !self.run_step().await? {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Sends the due requests, and handles one response or timeout. Returns whether the epoch continues.
+    /// The future may be dropped.
+    pub async fn run_step(&mut self) -> Result<bool, LogError> {
+        let now = self.bucket.read_clock();
+        while let Some((tag, request)) = self.epoch.poll_request(now, &mut self.tail, HedgeDelays::default()) {
+            self.requests.push(self.bucket.start_request(request).map(move |response| (tag, response)).boxed());
+        }
+        let (tag, response) = tokio::select! {
+            biased;
+            Some(result) = self.requests.next() => result,
+            () = self.bucket.start_timer((self.epoch.get_deadline() - now).min(RENEWAL_INTERVAL)) => return Ok(true),
+        };
+        let now = self.bucket.read_clock();
+        if response != StoreResponse::Failed {
+            self.answered_at = now;
+        }
+        let event = self.epoch.handle_response(now, &mut self.tail, tag, response)?;
+        while self.epoch.poll_committed().is_some() {}
+        Ok(!matches!(event, Some(EpochEvent::Ended(_))))
+    }
+
+    /// The end of the slots that the takeover has read.
+    pub fn get_read_cursor(&self) -> LogCursor {
+        self.tail.get_cursor()
+    }
+
+    pub fn get_writer(&mut self) -> &mut LogWriter {
+        self.epoch.get_writer_mut().expect("an active epoch has a writer")
+    }
+}

@@ -1,0 +1,17 @@
+//! A mirror is a database in a second bucket whose log is a copy of its primary's. This crate writes that copy, and
+//! promotes the mirror. `docs/design/mirror.md` has the rules.
+//!
+//! The functions are asynchronous but need no runtime, so the simulation runs them too.
+mod copy;
+mod epoch;
+mod history;
+mod promotion;
+mod source;
+mod witness;
+
+pub use copy::{CopyTask, run_copy};
+pub use epoch::MirrorBucket;
+pub use history::{create_seed_cursor, draw_start_position, restart_history};
+pub use promotion::{Promotion, find_promotion, promote_mirror};
+pub use source::BatchQueue;
+pub use witness::{check_witness, detach_mirror, read_witness};

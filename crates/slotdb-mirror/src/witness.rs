@@ -1,0 +1,74 @@
+//! Reads and raises the witness.
+use slotdb_checkpoint::{CheckpointBucket, StorageError};
+use slotdb_format::ids::DatabaseId;
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse};
+use slotdb_format::stored::witness::{Witness, WitnessReading, WitnessStatus};
+
+use crate::MirrorBucket;
+
+/// `None` if the prefix was never a mirror.
+pub async fn read_witness(mirror: &impl CheckpointBucket) -> Result<Option<(Witness, ObjectVersion)>, StorageError> {
+    let path = ObjectName::Witness.to_string();
+    let Some(object) = mirror.get_object(&path).await? else { return Ok(None) };
+    let witness = Witness::decode(&object.bytes).map_err(|source| StorageError::Damaged { path, source })?;
+    Ok(Some((witness, object.version)))
+}
+
+/// Makes one attempt to read the witness of the databases `primary_id` and `mirror_id`.
+pub async fn check_witness(
+    mirror: &impl MirrorBucket,
+    primary_id: DatabaseId,
+    mirror_id: DatabaseId,
+) -> WitnessReading {
+    let cause = match mirror.start_request(StoreRequest::Get(ObjectName::Witness)).await {
+        StoreResponse::Found(object) => match Witness::decode(&object.bytes) {
+            Ok(witness) if (witness.primary_id, witness.mirror_id) == (primary_id, mirror_id) => {
+                return WitnessReading::Found(witness.status);
+            }
+            Ok(witness) => format!("its prefix holds mirror {} of database {}", witness.mirror_id, witness.primary_id),
+            Err(error) => format!("its object witness cannot be read: {error}"),
+        },
+        StoreResponse::NotFound => "its prefix has no object witness".to_owned(),
+        _ => return WitnessReading::Unavailable("its bucket does not answer, or refuses the credentials".to_owned()),
+    };
+    WitnessReading::Foreign(cause)
+}
+
+/// Records that the mirror `mirror_id` must not be promoted. Fails if it has been.
+pub async fn detach_mirror(mirror: &impl CheckpointBucket, mirror_id: DatabaseId) -> Result<(), StorageError> {
+    raise_witness(mirror, mirror_id, WitnessStatus::Detached).await.map(drop)
+}
+
+/// Changes the status from `Attached` to `status`, unless it has that.
+pub(crate) async fn raise_witness(
+    mirror: &impl CheckpointBucket,
+    mirror_id: DatabaseId,
+    status: WitnessStatus,
+) -> Result<Witness, StorageError> {
+    let mut put_result = None;
+    loop {
+        let found = read_witness(mirror).await?.filter(|(witness, _)| witness.mirror_id == mirror_id);
+        let problem = match found {
+            Some((witness, _)) if witness.status == status => return Ok(witness),
+            Some((witness @ Witness { status: WitnessStatus::Attached, .. }, version)) => {
+                // No other process has changed the witness, so the store has rejected the last attempt.
+                put_result.take().transpose()?;
+                let raised =
+                    Witness { view: witness.view + u32::from(status == WitnessStatus::Promoted), status, ..witness };
+                let condition = if is_planted(PlantedBug::WitnessOverwritten) {
+                    PutCondition::Overwrite
+                } else {
+                    PutCondition::IfMatch(version)
+                };
+                put_result =
+                    Some(mirror.put_object(&ObjectName::Witness.to_string(), raised.encode(), condition).await);
+                continue;
+            }
+            Some((Witness { status: WitnessStatus::Promoted, .. }, _)) => "the mirror has been promoted",
+            Some(_) => "the mirror has been removed from its primary; `slotdb restore` makes a database from it",
+            None => "the prefix does not hold that mirror",
+        };
+        return Err(StorageError::InvalidArgument(problem.to_owned()));
+    }
+}

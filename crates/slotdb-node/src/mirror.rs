@@ -1,0 +1,146 @@
+//! Connects a node of a primary to the bucket of its mirror.
+use std::sync::Arc;
+
+use slotdb_backup::seal_database;
+use slotdb_cluster::{Input, MirrorInput, MirrorOutput};
+use slotdb_format::ids::{DatabaseId, NodeId, Position};
+use slotdb_format::log::{DatabaseSeal, LogCursor};
+use slotdb_format::model::{MirrorSetting, MirrorStatus, QueryResult, ReadResponse};
+use slotdb_format::stored::lease::RENEWAL_INTERVAL;
+use slotdb_format::stored::witness::WitnessReading;
+use slotdb_format::wire::MirrorProgress;
+use slotdb_mirror::{BatchQueue, CopyTask, check_witness, run_copy};
+use slotdb_store::{Bucket, ObjectClient};
+use tokio::sync::OnceCell;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::context::Context;
+use crate::inputs::Event;
+
+/// The copy task keeps this multiple of the node's backlog, with which it shares the newest batches.
+const QUEUE_BACKLOG_FACTOR: usize = 2;
+
+/// It is opened on first use, and again after a failure.
+struct MirrorClient {
+    setting: MirrorSetting,
+    opened: OnceCell<(Bucket, ObjectClient)>,
+}
+
+#[derive(Default)]
+pub struct MirrorTasks {
+    client: Option<Arc<MirrorClient>>,
+    /// Dropping the guard ends the copy task.
+    copy: Option<(BatchQueue, DropGuard)>,
+}
+
+impl MirrorTasks {
+    pub fn handle_output(&mut self, context: &Arc<Context>, output: MirrorOutput) {
+        let (runtime, task_context) = (&context.runtimes.background, context.clone());
+        match output {
+            MirrorOutput::ReadWitness { setting, sent_at } => {
+                let (mirror_id, client) = (setting.mirror_id, self.get_client(setting));
+                context.spawn_essential_task(runtime, "witness", async move {
+                    let reading = match client.open_bucket(&task_context).await {
+                        Ok((_, mirror)) => check_witness(mirror, task_context.identity.database_id, mirror_id).await,
+                        Err(error) => WitnessReading::Unavailable(error),
+                    };
+                    send_input(&task_context, MirrorInput::Witness { mirror_id, sent_at, reading });
+                });
+            }
+            MirrorOutput::StartCopy { setting, cursor, position } => {
+                let queue = BatchQueue::new(
+                    position,
+                    context.options.tuning.backlog_bytes.saturating_mul(QUEUE_BACKLOG_FACTOR),
+                );
+                let task =
+                    copy_log(task_context, self.get_client(setting), queue.clone(), cursor.map(|cursor| *cursor));
+                let cancellation = CancellationToken::new();
+                self.copy = Some((queue, cancellation.clone().drop_guard()));
+                context.spawn_essential_task(runtime, "mirror", async move {
+                    _ = cancellation.run_until_cancelled(task).await
+                });
+            }
+            MirrorOutput::Copy(batches) => {
+                let (queue, _) = self.copy.as_ref().expect("a copy task runs");
+                batches.into_iter().for_each(|batch| queue.push_batch(batch));
+            }
+            MirrorOutput::StopCopy => self.copy = None,
+            MirrorOutput::SealLog(seal) => context.spawn_task(runtime, seal_log(task_context, seal)),
+        }
+    }
+
+    fn get_client(&mut self, setting: MirrorSetting) -> Arc<MirrorClient> {
+        self.client.take_if(|client| client.setting.mirror_id != setting.mirror_id);
+        self.client.get_or_insert_with(|| Arc::new(MirrorClient { setting, opened: OnceCell::new() })).clone()
+    }
+}
+
+impl MirrorClient {
+    async fn open_bucket(&self, context: &Arc<Context>) -> Result<&(Bucket, ObjectClient), String> {
+        let open = async || {
+            let (context, url) = (context.clone(), self.setting.url.clone());
+            // Loading the system's root certificates blocks for tens of milliseconds.
+            let open = move || Bucket::open_mirror(context.options.bucket.get_options(), &url, &context.options.mirror);
+            let bucket = tokio::task::spawn_blocking(open).await.map_err(|error| error.to_string())?;
+            let bucket = bucket.map_err(|error| error.to_string())?;
+            let client = ObjectClient::from_bucket(&bucket);
+            Ok((bucket, client))
+        };
+        self.opened.get_or_try_init(open).await
+    }
+}
+
+fn send_input(context: &Context, input: MirrorInput) {
+    context.inputs.push_completion(Event::Input(Input::Mirror(Box::new(input))));
+}
+
+async fn copy_log(context: Arc<Context>, client: Arc<MirrorClient>, queue: BatchQueue, cursor: Option<LogCursor>) {
+    let (mirror_id, on_progress) =
+        (client.setting.mirror_id, |progress| send_input(&context, MirrorInput::Progress(progress)));
+    let open = async || {
+        let (bucket, mirror) = client.open_bucket(&context).await?;
+        bucket.select_checksum().await.map(|_| mirror.clone()).map_err(|error| error.to_string())
+    };
+    let mirror = loop {
+        match open().await {
+            Ok(mirror) => break mirror,
+            Err(error) => on_progress(create_error_report(mirror_id, &error)),
+        }
+        tokio::time::sleep(RENEWAL_INTERVAL).await;
+    };
+    let primary = ObjectClient::from_bucket(&context.options.bucket);
+    run_copy(CopyTask { primary, mirror, mirror_id, queue, cursor, first_node_id: NodeId(rand::random()) }, on_progress)
+        .await
+}
+
+fn create_error_report(mirror_id: DatabaseId, error: &str) -> MirrorProgress {
+    MirrorProgress {
+        mirror_id,
+        error: Some(format!("cannot write to the mirror: {error}")),
+        ..MirrorProgress::default()
+    }
+}
+
+/// The seal keeps the database closed even if the witness later becomes unreadable.
+async fn seal_log(context: Arc<Context>, seal: DatabaseSeal) {
+    let client = ObjectClient::from_bucket(&context.options.bucket);
+    loop {
+        match seal_database(&client, &seal).await {
+            Ok((_, Position(position))) => {
+                return tracing::warn!(position, "sealed the log, because the mirror has been promoted");
+            }
+            Err(error) => tracing::warn!(%error, "cannot seal the log, although the mirror has been promoted"),
+        }
+        tokio::time::sleep(RENEWAL_INTERVAL).await;
+    }
+}
+
+/// Makes a purge count as finished in the answer to `Query::Retention` only once it has finished in the mirror too.
+pub fn limit_erasure(context: &Context, mut response: ReadResponse) -> ReadResponse {
+    if let (QueryResult::Retention(status), MirrorStatus::Primary(primary)) =
+        (&mut response.result, &*context.mirror_status.lock())
+    {
+        status.erased_position = status.erased_position.min(primary.erased_position);
+    }
+    response
+}

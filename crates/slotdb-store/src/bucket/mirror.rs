@@ -1,0 +1,117 @@
+//! Opens the bucket of a mirror, which may have another provider and other credentials than its primary's.
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use slotdb_format::store::{StoreRequest, StoreResponse};
+use slotdb_mirror::MirrorBucket;
+
+use super::environment::Environment;
+use super::options::BucketClass;
+use super::store_clock::StoreClock;
+use super::{Bucket, BucketError, BucketOptions, Credentials, parse_bucket_url};
+use crate::ObjectClient;
+
+/// Precedes the name of a provider's variable, as in `SLOTDB_MIRROR_AWS_ACCESS_KEY_ID`.
+const VARIABLE_PREFIX: &str = "SLOTDB_MIRROR_";
+const PROVIDER_PREFIXES: [&str; 3] = ["AWS_", "GOOGLE_", "AZURE_"];
+const REGION_VARIABLE: &str = "AWS_REGION";
+
+/// How a process reaches the mirror. The log has only its URL, so that no client can direct a node's credentials to
+/// another server.
+///
+/// The variables `SLOTDB_MIRROR_AWS_*`, `SLOTDB_MIRROR_GOOGLE_*` and `SLOTDB_MIRROR_AZURE_*` replace all settings of the
+/// primary's bucket. Without any, or with only the region, the mirror has the primary's endpoint and credentials.
+#[derive(Clone, Debug, Default)]
+pub struct MirrorAccess {
+    /// The base URL of a compatible server.
+    pub endpoint: Option<String>,
+    /// S3 only.
+    pub credentials: Option<Credentials>,
+}
+
+impl Bucket {
+    pub fn get_options(&self) -> &BucketOptions {
+        &self.options
+    }
+
+    /// Opens the mirror at `url` of the bucket with the options `primary`. Sends no request.
+    pub fn open_mirror(primary: &BucketOptions, url: &str, access: &MirrorAccess) -> Result<Self, BucketError> {
+        // This refuses `memory`, which would end with the process.
+        parse_bucket_url(url)?;
+        let (options, environment) = select_settings(primary, url, access, Environment::read());
+        Self::create(options, BucketClass::Regional, &StoreClock::default(), &environment).map_err(
+            |error| match error {
+                BucketError::InvalidVariable { name, reason }
+                    if std::env::var_os(format!("{VARIABLE_PREFIX}{name}")).is_some() =>
+                {
+                    BucketError::InvalidVariable { name: format!("{VARIABLE_PREFIX}{name}"), reason }
+                }
+                error => error,
+            },
+        )
+    }
+}
+
+fn select_settings(
+    primary: &BucketOptions,
+    url: &str,
+    access: &MirrorAccess,
+    Environment(mut variables): Environment,
+) -> (BucketOptions, Environment) {
+    let is_of_provider = |name: &str| PROVIDER_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
+    let own_variables = variables.iter().filter_map(|(name, value)| {
+        Some((name.strip_prefix(VARIABLE_PREFIX).filter(|name| is_of_provider(name))?.to_owned(), value.clone()))
+    });
+    let own_variables = Vec::from_iter(own_variables);
+    let mut options = BucketOptions { url: url.to_owned(), ..primary.clone() };
+    options.region.take_if(|_| !own_variables.is_empty());
+    if own_variables.iter().any(|(name, _)| name != REGION_VARIABLE) {
+        variables.retain(|name, _| !is_of_provider(name));
+        (options.endpoint, options.credentials) = (None, None);
+    }
+    variables.extend(own_variables);
+    options.endpoint = access.endpoint.clone().or(options.endpoint);
+    options.credentials = access.credentials.clone().or(options.credentials);
+    (options, Environment(variables))
+}
+
+/// The client must be from [`ObjectClient::from_bucket`].
+impl MirrorBucket for ObjectClient {
+    fn start_request(&self, request: StoreRequest) -> BoxFuture<'static, StoreResponse> {
+        let client = self.clone();
+        async move { client.execute_zonal_request(request).await }.boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The mirror's endpoint, whether it has explicit credentials, and its providers' variables.
+    fn describe_settings(own_variables: &[(&str, &str)]) -> (Option<String>, bool, Vec<String>) {
+        let primary =
+            BucketOptions::new("s3://a/db").with_endpoint("http://127.0.0.1:1").with_credentials("id", "secret");
+        let variables = [("AWS_REGION", "one"), ("AWS_SESSION_TOKEN", "token")].iter().chain(own_variables);
+        let environment = Environment(variables.map(|(name, value)| (name.to_string(), value.into())).collect());
+        let (options, Environment(variables)) =
+            select_settings(&primary, "s3://b/db", &MirrorAccess::default(), environment);
+        let variables = variables.iter().filter(|(name, _)| !name.starts_with(VARIABLE_PREFIX));
+        (
+            options.endpoint,
+            options.credentials.is_some(),
+            variables.map(|(name, value)| format!("{name}={}", value.display())).collect(),
+        )
+    }
+
+    #[test]
+    fn mirror_variables_replace_every_setting_of_the_primary() {
+        let settings = describe_settings(&[("SLOTDB_MIRROR_AWS_ACCESS_KEY_ID", "other")]);
+        assert_eq!(settings, (None, false, vec!["AWS_ACCESS_KEY_ID=other".to_owned()]));
+    }
+
+    #[test]
+    fn mirror_region_alone_keeps_the_credentials() {
+        let variables = vec!["AWS_REGION=two".to_owned(), "AWS_SESSION_TOKEN=token".to_owned()];
+        let settings = describe_settings(&[("SLOTDB_MIRROR_AWS_REGION", "two")]);
+        assert_eq!(settings, (Some("http://127.0.0.1:1".to_owned()), true, variables));
+    }
+}

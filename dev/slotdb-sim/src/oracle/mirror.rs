@@ -1,0 +1,235 @@
+//! The judge of a mirror. It derives the mirror's log from its slots, and compares that with the primary's.
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use slotdb_checkpoint::{CheckpointRecord, StorageError, get_checkpoint_path};
+use slotdb_cluster::Output;
+use slotdb_format::ids::{EpochId, Position, SlotNumber};
+use slotdb_format::log::{EncodedBatch, EpochMode, Floor, LogHead, Slot};
+use slotdb_format::model::{MirrorStatus, Query, ReadResponse};
+use slotdb_format::store::ObjectName;
+use slotdb_format::stored::witness::{Witness, WitnessStatus};
+use slotdb_format::wire::ClientResponse;
+
+use super::{CheckResult, CommittedLog, Oracle, fail, parse_slot_number, require};
+use crate::environment::{Bucket, join_mirror_path};
+use crate::process::OperatorCommand;
+
+#[derive(Debug, Default)]
+pub struct MirrorModel {
+    /// Up to the fork. `None` until the mirror is seeded.
+    copied_log: Option<CommittedLog>,
+    /// From the checkpoint of the promotion on.
+    promoted_log: Option<CommittedLog>,
+    /// The first object under each slot number.
+    slots: BTreeMap<SlotNumber, Bytes>,
+    claim_modes: BTreeMap<EpochId, EpochMode>,
+    pub witness_status: Option<WitnessStatus>,
+    /// Set once the promoting claim is valid.
+    pub fork_position: Option<Position>,
+    pub start_position: Option<Position>,
+    pub newest_checkpoint: CheckpointRecord,
+    /// The scenario sets it once no node of the primary may answer.
+    pub is_primary_ended: bool,
+    /// Those of the mirror's nodes.
+    pub responses: Vec<ClientResponse>,
+    pub command_results: Vec<(OperatorCommand, Result<(), StorageError>)>,
+}
+
+impl MirrorModel {
+    pub fn get_copied_position(&self) -> Position {
+        self.copied_log.as_ref().map_or(Position(0), |log| log.get_head().position)
+    }
+
+    pub fn count_epochs(&self) -> usize {
+        self.copied_log.as_ref().map_or(0, CommittedLog::get_epoch_count)
+    }
+
+    fn check_witness(&mut self, bytes: &[u8]) -> CheckResult {
+        let Ok(Witness { status, .. }) = Witness::decode(bytes) else { fail!(Promotion, "the witness is undecodable") };
+        let previous = self.witness_status.replace(status).filter(|previous| *previous != WitnessStatus::Attached);
+        require!(
+            previous.is_none_or(|previous| previous == status),
+            Promotion,
+            "the witness went from {previous:?} to {status:?}"
+        );
+        Ok(())
+    }
+
+    fn check_floor(&mut self, bytes: &[u8], bucket: &Bucket) -> CheckResult {
+        let Ok(Floor { checkpoint_number: number, .. }) = Floor::decode(bytes) else {
+            fail!(Durability, "the mirror's floor is undecodable")
+        };
+        let record = bucket.get_bytes(&join_mirror_path(&get_checkpoint_path(number)));
+        let Some(Ok(record)) = record.map(|bytes| CheckpointRecord::decode(number, bytes)) else {
+            fail!(Durability, "the mirror's checkpoint {number} is missing or undecodable");
+        };
+        let cursor = record.cursor;
+        self.newest_checkpoint = record;
+        let copied_log = self.copied_log.get_or_insert_with(|| CommittedLog::from_cursor(&cursor));
+        match (cursor.get_role().mode, &self.promoted_log) {
+            (EpochMode::Async, Some(log)) => log.check_cursor(&cursor)?,
+            (EpochMode::Async, None) => {
+                let (fork, gap) = (self.fork_position, self.newest_checkpoint.catalog.get_position_gaps().last());
+                require!(
+                    fork.map(|fork| fork..cursor.head.position).as_ref() == gap,
+                    Promotion,
+                    "the fork is {fork:?}, but the gap {gap:?}"
+                );
+                (self.promoted_log, self.start_position) =
+                    (Some(CommittedLog::from_cursor(&cursor)), Some(cursor.head.position));
+                for (slot_number, bytes) in self.slots.clone() {
+                    self.record_slot(slot_number, &bytes)?;
+                }
+            }
+            (_, Some(_)) => fail!(Promotion, "checkpoint {number} of the copy follows the promotion"),
+            (_, None) => copied_log.check_cursor(&cursor)?,
+        }
+        self.check_tables(bucket)
+    }
+
+    fn check_tables(&self, bucket: &Bucket) -> CheckResult {
+        for table in &self.newest_checkpoint.engine.tables {
+            require!(
+                bucket.get_bytes(&join_mirror_path(&table.to_string())).is_some(),
+                Durability,
+                "the mirror lacks {table}"
+            );
+        }
+        Ok(())
+    }
+
+    fn record_slot(&mut self, slot_number: SlotNumber, bytes: &Bytes) -> CheckResult {
+        self.slots.entry(slot_number).or_insert_with(|| bytes.clone());
+        let is_promoted = self.promoted_log.is_some();
+        let log = self.promoted_log.as_mut().or(self.copied_log.as_mut()).expect("the mirror is seeded");
+        let epoch_count = log.get_epoch_count();
+        log.handle_slot_written(slot_number, bytes)?;
+        for mode in log.iter_epoch_ids().skip(epoch_count).map(|epoch_id| self.claim_modes[&epoch_id]) {
+            let is_allowed = if is_promoted {
+                mode == EpochMode::Async
+            } else {
+                self.fork_position.is_none() && mode != EpochMode::Async
+            };
+            require!(
+                is_allowed,
+                Promotion,
+                "a claim in mode {mode:?} is valid, and the fork is {:?}",
+                self.fork_position
+            );
+            if mode == EpochMode::Promoting {
+                let status = self.witness_status;
+                require!(
+                    status == Some(WitnessStatus::Promoted),
+                    Promotion,
+                    "the log is ended, but the witness is {status:?}"
+                );
+                self.fork_position = Some(log.get_head().position);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Oracle {
+    /// `path` is relative to the mirror.
+    pub fn check_mirror_change(&mut self, path: &str, bytes: Option<Bytes>, bucket: &Bucket) -> CheckResult {
+        match (parse_slot_number(path), bytes) {
+            (Some(slot_number), Some(bytes)) => {
+                let Ok(slot) = Slot::decode(slot_number, &bytes) else {
+                    fail!(LogOrder, "the mirror's {path} is undecodable")
+                };
+                if let Slot::Claim { header, role, .. } = slot {
+                    self.mirror.claim_modes.insert(header.epoch_id, role.mode);
+                }
+                let start_position = self.mirror.start_position.unwrap_or(Position(u64::MAX));
+                let mut copies =
+                    slot.get_batches().iter().filter(|batch| batch.header.previous_position < start_position);
+                copies.try_for_each(|batch| self.check_copy(batch))?;
+                self.mirror.record_slot(slot_number, &bytes)
+            }
+            (None, Some(bytes)) if path == ObjectName::Witness.to_string() => self.mirror.check_witness(&bytes),
+            (None, Some(bytes)) if path == ObjectName::Floor.to_string() => self.mirror.check_floor(&bytes, bucket),
+            (None, None) => self.mirror.check_tables(bucket),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_copy(&self, copy: &EncodedBatch) -> CheckResult {
+        let (header, Ok(copy)) = (copy.header, copy.clone().decode()) else {
+            fail!(MirrorPrefix, "a copy is undecodable")
+        };
+        let index = self.batches.binary_search_by_key(&header.head.position, |batch| batch.get_head().position);
+        let Ok(original) = index.map(|index| self.batches[index].copy_after(header.previous_position)) else {
+            fail!(MirrorPrefix, "the mirror has {header:?}, which the primary has not committed");
+        };
+        let is_equal =
+            original.batch.time == copy.batch.time && original.batch.iter_entries().eq(copy.batch.iter_entries());
+        require!(is_equal, MirrorPrefix, "the mirror's {header:?} differs from the primary's {:?}", original.header);
+        Ok(())
+    }
+
+    pub fn check_mirror_head(&self, node_index: usize, head: LogHead) -> CheckResult {
+        let mut logs = self.mirror.copied_log.iter().chain(&self.mirror.promoted_log);
+        require!(
+            logs.any(|log| log.is_committed(&head)),
+            Durability,
+            "mirror node {node_index} applied the uncommitted {head:?}"
+        );
+        Ok(())
+    }
+
+    /// A node answers `wait_until_mirrored` from this status.
+    pub fn check_mirror_status(&self, node_index: usize, status: &MirrorStatus) -> CheckResult {
+        let MirrorStatus::Primary(status) = status else { return Ok(()) };
+        let (reported, copied) =
+            (status.mirrored_position, self.mirror.fork_position.unwrap_or(self.mirror.get_copied_position()));
+        require!(
+            reported <= copied,
+            MirrorPrefix,
+            "node {node_index} reports {reported} as mirrored, but the mirror has {copied}"
+        );
+        Ok(())
+    }
+
+    /// Checks an output of a node of the primary. A verdict that left it earlier may still be on its way.
+    pub fn check_old_primary(&self, node_index: usize, output: &Output) -> CheckResult {
+        let is_answer = match output {
+            Output::Respond { response, .. } => matches!(
+                response,
+                ClientResponse::Stored { .. }
+                    | ClientResponse::Decided { .. }
+                    | ClientResponse::DecidedWithResults { .. }
+            ),
+            output => {
+                matches!(output, Output::RespondCommitted { .. } | Output::CompleteVerdict(_) | Output::ExecuteRead(_))
+            }
+        };
+        require!(
+            !(is_answer && self.mirror.is_primary_ended),
+            OldPrimary,
+            "node {node_index} of the old primary has answered a client"
+        );
+        Ok(())
+    }
+
+    /// The state at the start of a promoted mirror is that at the fork.
+    pub fn check_mirror_read(&self, query: &Query, mut response: ReadResponse) -> CheckResult {
+        if let Some(fork_position) =
+            self.mirror.fork_position.filter(|_| Some(response.position) == self.mirror.start_position)
+        {
+            response.position = fork_position;
+        }
+        require!(
+            response.position <= self.mirror.get_copied_position(),
+            MirrorPrefix,
+            "{response:?} is past the mirror's log"
+        );
+        self.check_snapshot(query, &response, &[])
+    }
+
+    /// Every idempotency key that has had a verdict.
+    pub fn list_idempotency_keys(&self) -> Vec<String> {
+        self.evaluator.tables.key_verdicts.keys().cloned().collect()
+    }
+}

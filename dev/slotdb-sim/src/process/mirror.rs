@@ -1,0 +1,90 @@
+//! A process's tasks for the mirror: those of a primary's node, and the commands of an operator.
+use futures::FutureExt;
+use futures::future::{AbortHandle, abortable};
+use slotdb_checkpoint::Engine;
+use slotdb_cluster::{Input, MirrorInput, MirrorOutput};
+use slotdb_format::ids::{DatabaseId, NodeId};
+use slotdb_lsm::compaction::{TreeConfig, TreeWriter};
+use slotdb_mirror::{BatchQueue, CopyTask, check_witness, detach_mirror, promote_mirror, run_copy};
+
+use super::Context;
+use super::tasks::{TaskResult, Tasks};
+use crate::environment::Random;
+
+pub const PRIMARY_ID: DatabaseId = DatabaseId(1);
+pub const MIRROR_ID: DatabaseId = DatabaseId(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OperatorCommand {
+    Promote,
+    Detach,
+}
+
+pub(super) struct MirrorTasks {
+    queue_bytes: usize,
+    copy: Option<(BatchQueue, AbortHandle)>,
+}
+
+impl MirrorTasks {
+    pub fn new(queue_bytes: usize) -> Self {
+        Self { queue_bytes, copy: None }
+    }
+
+    pub fn handle_output(&mut self, output: MirrorOutput, tasks: &Tasks, context: &mut Context) {
+        let (primary, mirror) = (tasks.bucket.clone(), tasks.bucket.to_mirror_client());
+        let to_result = |input| TaskResult::Input(Input::Mirror(Box::new(input)));
+        if matches!(output, MirrorOutput::StartCopy { .. } | MirrorOutput::StopCopy) {
+            self.copy.take().into_iter().for_each(|(_, task)| task.abort());
+        }
+        match output {
+            MirrorOutput::ReadWitness { setting, sent_at } => tasks.start_task(async move {
+                let reading = check_witness(&mirror, PRIMARY_ID, setting.mirror_id).await;
+                to_result(MirrorInput::Witness { mirror_id: setting.mirror_id, sent_at, reading })
+            }),
+            MirrorOutput::StartCopy { setting, cursor, position } => {
+                let (queue, send_result) = (BatchQueue::new(position, self.queue_bytes), tasks.create_result_sender());
+                let (cursor, first_node_id) =
+                    (cursor.map(|cursor| *cursor), NodeId(context.environment.random.draw_id()));
+                let task = CopyTask {
+                    primary,
+                    mirror,
+                    mirror_id: setting.mirror_id,
+                    queue: queue.clone(),
+                    cursor,
+                    first_node_id,
+                };
+                let (task, handle) =
+                    abortable(run_copy(task, move |progress| send_result(to_result(MirrorInput::Progress(progress)))));
+                tasks.start_task(task.map(|_| TaskResult::Wake));
+                self.copy = Some((queue, handle));
+            }
+            MirrorOutput::Copy(batches) => {
+                let (queue, _) = self.copy.as_ref().expect("a copy task runs");
+                batches.into_iter().for_each(|batch| queue.push_batch(batch));
+            }
+            // The seal needs a runtime, so only real processes write it. A restarted node reads the witness again.
+            MirrorOutput::StopCopy | MirrorOutput::SealLog(_) => {}
+        }
+    }
+}
+
+/// `tasks` are those of a process in the mirror's region.
+pub(super) fn start_operator_command(command: OperatorCommand, tasks: &Tasks, tree: TreeConfig, seed: u64) {
+    let (mirror, cache, spawner) = (tasks.bucket.clone(), tasks.cache.clone(), tasks.engine_tasks.clone());
+    tasks.start_task(async move {
+        let random = std::cell::RefCell::new(Random::new(seed));
+        let create_engine = || {
+            let spawners = [spawner.clone() as _, spawner.clone() as _];
+            Ok(Engine::new(TreeWriter::new(tree, cache.clone(), spawners, random.borrow_mut().draw_id())))
+        };
+        let result = match command {
+            OperatorCommand::Promote => {
+                promote_mirror(&mirror, MIRROR_ID, create_engine, |range| random.borrow_mut().draw_integer(range))
+                    .await
+                    .map(drop)
+            }
+            OperatorCommand::Detach => detach_mirror(&mirror, MIRROR_ID).await,
+        };
+        TaskResult::Operator(command, result)
+    });
+}

@@ -1,0 +1,457 @@
+//! A seed's scenario with a mirror: its own bucket and nodes, outages between the regions, and an operator.
+use std::time::Duration;
+
+use slotdb_checkpoint::{CheckpointRecord, get_checkpoint_path};
+use slotdb_client::Request;
+use slotdb_cluster::Input;
+use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, Sequence, WriterId};
+use slotdb_format::log::Floor;
+use slotdb_format::model::{
+    Consistency, Intent, MirrorSetting, MirrorStatus, Operation, Outcome, Query, ReadRequest, Route, Submission,
+    TableOptions,
+};
+use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_format::stored::witness::{Witness, WitnessStatus};
+use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError};
+use slotdb_mirror::{create_seed_cursor, restart_history};
+
+use super::{Fault, NodeFault, RunReport, Scenario, Simulation, Target};
+use crate::environment::{Command, join_mirror_path};
+use crate::oracle::{CheckResult, fail, require};
+use crate::process::{ClientSettings, MIRROR_ID, Machine, NodeSettings, OperatorCommand, PRIMARY_ID};
+use crate::workload::{Workload, create_schema, create_write, list_full_scans};
+
+const STEP: Duration = Duration::from_millis(100);
+const RESPONSE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Exceeds the gap after which a node needs the witness, by the slowest simulated clock, and every late request.
+const REGION_OUTAGE: Duration = Duration::from_secs(7);
+/// Covers two purges of a tree whose tiny compaction steps take one idle checkpoint each.
+const PURGE_TIMEOUT: Duration = Duration::from_secs(900);
+const MIRROR_NODE_COUNT: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MirrorEnding {
+    /// The faults end, the mirror catches up, and a purge finishes in it.
+    Recovery,
+    /// The primary's nodes stop, the mirror is promoted, and they return.
+    RegionLoss,
+    /// The mirror is promoted during a failover of a primary that runs on, and may be cut off from it.
+    LivePromotion,
+    /// One operator removes the mirror while another promotes it.
+    RemovalRace,
+}
+
+/// What a run has reached.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MirrorReport {
+    pub copy_epoch_count: usize,
+    pub checked_read_count: usize,
+    pub is_promoted: bool,
+    pub lost_entry_count: u64,
+    /// The two buckets were at different stages of a purge when the promotion began.
+    pub was_purge_split: bool,
+    pub has_finished_purge: bool,
+}
+
+pub fn run_mirror_scenario(seed: u64, ending: MirrorEnding) -> CheckResult<(RunReport, MirrorReport)> {
+    let scenario = Scenario::new_regional(seed);
+    let mut scenario = if seed % 7 < 2 { scenario.add_zonal_buckets() } else { scenario };
+    // A mirror that is behind the retention must be seeded again.
+    scenario.nodes.iter_mut().for_each(|node| node.retention.default_ms = 600_000);
+    scenario.is_erasure_checked = false;
+    let faults = std::mem::take(&mut scenario.faults);
+    let mut run =
+        MirrorRun { simulation: Simulation::new(scenario), report: MirrorReport::default(), request_count: 0 };
+    run.add_mirror()?;
+    run.run_faults(faults)?;
+    match ending {
+        MirrorEnding::Recovery => run.check_recovery()?,
+        ending => run.check_promotion(ending)?,
+    }
+    let MirrorRun { simulation, report, .. } = run;
+    let copy_epoch_count = simulation.context.oracle.mirror.count_epochs();
+    Ok((
+        RunReport { statistics: simulation.get_statistics(), digest: simulation.hasher.digest() },
+        MirrorReport { copy_epoch_count, ..report },
+    ))
+}
+
+struct MirrorRun {
+    simulation: Simulation,
+    report: MirrorReport,
+    request_count: u64,
+}
+
+impl Simulation {
+    fn read_primary_checkpoint(&self) -> Option<CheckpointRecord> {
+        let bucket = &self.context.environment.store.bucket;
+        let number = Floor::decode(bucket.get_bytes(&ObjectName::Floor.to_string())?).ok()?.checkpoint_number;
+        CheckpointRecord::decode(number, bucket.get_bytes(&get_checkpoint_path(number))?).ok()
+    }
+
+    /// Copies the primary's newest checkpoint in one step.
+    fn seed_mirror(&mut self, mut record: CheckpointRecord) -> CheckResult {
+        let erased_position = record.history.purge.finished_position;
+        restart_history(&mut record, erased_position);
+        record.cursor = create_seed_cursor(&record.cursor);
+        record.history.floor_cursor = record.cursor;
+        let (time, store) = (self.get_time(), &mut self.context.environment.store);
+        let paths = record.engine.tables.iter().map(ToString::to_string);
+        let mut objects: Vec<_> =
+            paths.map(|path| (store.bucket.get_bytes(&path).expect("the table is retained").clone(), path)).collect();
+        let witness =
+            Witness { primary_id: PRIMARY_ID, mirror_id: MIRROR_ID, view: 0, status: WitnessStatus::Attached };
+        objects.extend([
+            (witness.encode(), ObjectName::Witness.to_string()),
+            (record.encode(), get_checkpoint_path(record.number)),
+            (record.to_floor().encode(), ObjectName::Floor.to_string()),
+        ]);
+        for (bytes, path) in objects {
+            let command = Command::Put { path: join_mirror_path(&path), bytes, condition: PutCondition::CreateOnly };
+            for change in store.bucket.apply_command(command, store.read_clock(time)).1 {
+                self.context.oracle.check_bucket_change(change, &store.bucket)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn set_mirror_reachable(&mut self, is_reachable: bool) {
+        let node_count = if is_reachable { 0 } else { self.machines.len() };
+        self.context.environment.store.mirrorless_nodes = (0..node_count).collect();
+    }
+
+    /// Whether a purge has given up history that the mirror lacks, after which it must be seeded again.
+    fn is_mirror_behind_history(&self) -> bool {
+        let position = self.context.oracle.mirror.get_copied_position();
+        self.read_primary_checkpoint().is_some_and(|record| record.get_oldest_head().position > position)
+    }
+}
+
+impl MirrorRun {
+    fn draw_integer(&mut self, max: u64) -> u64 {
+        self.simulation.context.environment.random.draw_integer(0..=max)
+    }
+
+    fn run_for_at_most(&mut self, max_ms: u64) -> CheckResult {
+        let duration = Duration::from_millis(self.draw_integer(max_ms));
+        self.simulation.run_for(duration)
+    }
+
+    fn add_mirror(&mut self) -> CheckResult {
+        let simulation = &mut self.simulation;
+        simulation.set_store_faults(Default::default());
+        simulation.set_request_fault(None);
+        simulation.run_scripts(0..1, |_| create_schema())?;
+        let position = simulation.context.oracle.get_position();
+        simulation.wait_for_checkpoint(position)?;
+        simulation.seed_mirror(simulation.read_primary_checkpoint().expect("a checkpoint exists"))?;
+        for index in 0..MIRROR_NODE_COUNT {
+            let mut settings = NodeSettings {
+                serves_mirror: true,
+                has_zones: false,
+                ..simulation.scenario.nodes[index % simulation.machines.len()].clone()
+            };
+            settings.tuning.zonal_policy = None;
+            simulation.mirror_machines.push(Machine::new(
+                simulation.machines.len() + index,
+                settings,
+                &mut simulation.context,
+            ));
+        }
+        let setting =
+            Some(Box::new(MirrorSetting { url: "mirror".to_owned(), mirror_id: MIRROR_ID, max_lag_ms: None }));
+        simulation.run_scripts(0..1, |_| {
+            vec![create_write(Operation::SetMirror { mirror_id: MIRROR_ID, is_new: true, setting: setting.clone() })]
+        })
+    }
+
+    /// Adds faults of the mirror's nodes and of the path to its bucket.
+    fn run_faults(&mut self, mut faults: Vec<(Duration, Fault)>) -> CheckResult {
+        let (start, duration) = (self.simulation.get_time(), self.simulation.scenario.duration);
+        self.simulation.set_store_faults(self.simulation.scenario.store_faults);
+        self.simulation.set_request_fault(self.simulation.scenario.request_fault.clone());
+        faults.sort_by_key(|(time, _)| *time);
+        for step_end in (1..).map(|count| STEP * count).take_while(|time| *time <= duration) {
+            for (time, fault) in Vec::from_iter(faults.extract_if(.., |(time, _)| *time < step_end)) {
+                self.simulation.run_until(start + time)?;
+                self.simulation.inject_fault(fault);
+            }
+            self.simulation.run_until(start + step_end)?;
+            let (kind, index) = (self.draw_integer(60), self.draw_integer(MIRROR_NODE_COUNT as u64 - 1) as usize);
+            let (downtime, simulation) = (Duration::from_millis(self.draw_integer(3000)), &mut self.simulation);
+            match kind {
+                0 => simulation.mirror_machines[index].kill_process(downtime, true, &mut simulation.context),
+                1 => simulation.mirror_machines[index].pause_process(downtime, &mut simulation.context),
+                2 => simulation.set_mirror_reachable(false),
+                3..=7 => simulation.set_mirror_reachable(true),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn end_faults(&mut self) {
+        let simulation = &mut self.simulation;
+        simulation.end_faults();
+        simulation
+            .mirror_machines
+            .iter_mut()
+            .for_each(|machine| machine.pause_process(Duration::ZERO, &mut simulation.context));
+    }
+
+    /// Repeats the request on the mirror's node `index` until that no longer refuses it.
+    fn send_request(
+        &mut self,
+        index: usize,
+        create_request: impl Fn(u64) -> ClientRequest,
+    ) -> CheckResult<ClientResponse> {
+        let (deadline, mut last_response) = (self.simulation.get_time() + REGION_OUTAGE * 3, None);
+        while self.simulation.get_time() < deadline {
+            self.request_count += 1;
+            let (simulation, request) = (&mut self.simulation, create_request(self.request_count));
+            simulation.context.oracle.mirror.responses.clear();
+            let input = Input::Client { connection_id: ConnectionId(u64::MAX), request };
+            simulation.mirror_machines[index].handle_input(input, &mut simulation.context);
+            for _ in 0..REGION_OUTAGE.div_duration_f64(RESPONSE_POLL_INTERVAL) as u32 {
+                simulation.run_for(RESPONSE_POLL_INTERVAL)?;
+                last_response = simulation.context.oracle.mirror.responses.pop();
+                match last_response {
+                    None => {}
+                    Some(
+                        response @ ClientResponse::Read {
+                            result: Err(RequestError::Refused(Refusal::NotRetained { .. })),
+                            ..
+                        },
+                    ) => return Ok(response),
+                    Some(
+                        ClientResponse::Read { result: Err(RequestError::Refused(_)), .. }
+                        | ClientResponse::SubmitFailed { .. },
+                    ) => break,
+                    Some(response) => return Ok(response),
+                }
+            }
+        }
+        fail!(Progress, "mirror node {index} answers {:?} with {last_response:?}", create_request(0));
+    }
+
+    /// Compares every table, index and idempotency key on the mirror's node `index` with the model.
+    fn check_state(&mut self, index: usize, consistency: Consistency, min_position: Position) -> CheckResult {
+        let scans = list_full_scans()
+            .into_iter()
+            .filter_map(|request| if let Request::Read { query, .. } = request { Some(query) } else { None });
+        let keys = self.simulation.context.oracle.list_idempotency_keys().into_iter();
+        for query in scans.chain(keys.map(|idempotency_key| Query::KeyVerdict { idempotency_key })) {
+            let request = ReadRequest {
+                query: query.clone(),
+                consistency,
+                min_position,
+                unfolded: Vec::new(),
+                timeouts: Default::default(),
+            };
+            match self.send_request(index, |number| ClientRequest::Read {
+                request_id: RequestId(number),
+                request: request.clone(),
+            })? {
+                ClientResponse::Read { result: Ok(response), .. } => {
+                    self.simulation.context.oracle.check_mirror_read(&query, response)?
+                }
+                // The workload may have set a retention of a few ms.
+                ClientResponse::Read { result: Err(RequestError::Refused(Refusal::NotRetained { .. })), .. }
+                    if self
+                        .simulation
+                        .context
+                        .oracle
+                        .mirror
+                        .newest_checkpoint
+                        .catalog
+                        .get_history_retention_ms()
+                        .is_some() =>
+                {
+                    continue;
+                }
+                // The index may not exist yet.
+                _ if matches!(query, Query::Scan { index: Some(_), .. }) => continue,
+                response => fail!(SnapshotRead, "the mirror answers {query:?} with {response:?}"),
+            }
+            self.report.checked_read_count += 1;
+        }
+        Ok(())
+    }
+
+    fn wait_for_purge(&mut self) -> CheckResult {
+        let deadline = self.simulation.get_time() + PURGE_TIMEOUT;
+        loop {
+            let record = &self.simulation.context.oracle.mirror.newest_checkpoint;
+            let (progress, position) = (record.history.purge, record.catalog.get_purge_position());
+            if progress.finished_position >= position {
+                self.report.has_finished_purge = position > Position(0);
+                return Ok(());
+            }
+            require!(
+                self.simulation.get_time() < deadline,
+                Erasure,
+                "the mirror's purge at {position} stays at {progress:?} in checkpoint {}, of {:?}",
+                record.number,
+                record.cursor.head
+            );
+            self.simulation.run_for(STEP)?;
+        }
+    }
+
+    fn check_recovery(&mut self) -> CheckResult {
+        self.simulation.set_mirror_reachable(true);
+        self.end_faults();
+        self.simulation.check_recovery()?;
+        let position = self.simulation.context.oracle.get_position();
+        self.simulation.wait_until(|simulation| {
+            let status = simulation.machines[0].get_node().map(|node| node.get_mirror_status());
+            let is_mirrored =
+                matches!(&status, Some(MirrorStatus::Primary(status)) if status.mirrored_position >= position);
+            Ok((!is_mirrored && !simulation.is_mirror_behind_history())
+                .then(|| format!("the mirror lacks {position}: {status:?}")))
+        })?;
+        if self.simulation.is_mirror_behind_history() {
+            return Ok(());
+        }
+        self.simulation.run_scripts(0..1, |_| vec![create_write(Operation::Purge { position: None })])?;
+        let position = self.simulation.context.oracle.get_position();
+        (0..MIRROR_NODE_COUNT).try_for_each(|index| self.check_state(index, Consistency::Stale, position))?;
+        self.simulation.wait_until(|simulation| {
+            let checkpoint_position = simulation.context.oracle.mirror.newest_checkpoint.cursor.head.position;
+            Ok((checkpoint_position < position)
+                .then(|| format!("the mirror's checkpoint is at {checkpoint_position}, before {position}")))
+        })?;
+        self.wait_for_purge()
+    }
+
+    fn start_command(&mut self, index: usize, command: OperatorCommand) {
+        self.simulation.mirror_machines[index].start_operator_command(command, &mut self.simulation.context);
+    }
+
+    /// Runs one or two promoters, of which one may be killed, beside the faults that are in effect.
+    fn start_promotion(&mut self, ending: MirrorEnding) -> CheckResult {
+        let get_stage = |record: &CheckpointRecord| {
+            let purge = record.history.purge;
+            (purge.position, std::mem::discriminant(&purge.stage))
+        };
+        let stages = [
+            &self.simulation.read_primary_checkpoint().unwrap_or_default(),
+            &self.simulation.context.oracle.mirror.newest_checkpoint,
+        ]
+        .map(get_stage);
+        self.report.was_purge_split = stages[0] != stages[1];
+        self.start_command(0, OperatorCommand::Promote);
+        self.run_for_at_most(if ending == MirrorEnding::RemovalRace { 40 } else { 600 })?;
+        match (ending, self.draw_integer(2)) {
+            (MirrorEnding::RemovalRace, _) => self.start_command(1, OperatorCommand::Detach),
+            (_, 0) => self.start_command(1, OperatorCommand::Promote),
+            (_, 1) => self.simulation.mirror_machines[0].kill_process(STEP, true, &mut self.simulation.context),
+            _ => {}
+        }
+        self.run_for_at_most(3000)
+    }
+
+    /// Repeats the command until it succeeds. Returns `false` if the mirror was removed first.
+    fn finish_promotion(&mut self) -> CheckResult<bool> {
+        self.simulation.set_store_faults(Default::default());
+        self.simulation.set_request_fault(None);
+        for _ in 0..8 {
+            let mirror = &self.simulation.context.oracle.mirror;
+            if mirror.command_results.contains(&(OperatorCommand::Promote, Ok(()))) {
+                let is_detached = mirror.command_results.contains(&(OperatorCommand::Detach, Ok(())));
+                require!(!is_detached, Promotion, "the mirror was both removed and promoted");
+                return Ok(true);
+            }
+            if mirror.witness_status == Some(WitnessStatus::Detached) {
+                return self.simulation.run_for(REGION_OUTAGE).map(|()| false);
+            }
+            let (result_count, deadline) = (mirror.command_results.len(), self.simulation.get_time() + REGION_OUTAGE);
+            self.start_command(0, OperatorCommand::Promote);
+            while self.simulation.context.oracle.mirror.command_results.len() == result_count
+                && self.simulation.get_time() < deadline
+            {
+                self.simulation.run_for(STEP)?;
+            }
+        }
+        fail!(Progress, "no promotion succeeds: {:?}", self.simulation.context.oracle.mirror.command_results);
+    }
+
+    fn check_promotion(&mut self, ending: MirrorEnding) -> CheckResult {
+        let (is_cut_off, simulation) = (self.draw_integer(1) == 0, &mut self.simulation);
+        simulation
+            .mirror_machines
+            .iter_mut()
+            .for_each(|machine| machine.pause_process(Duration::ZERO, &mut simulation.context));
+        simulation.set_mirror_reachable(true);
+        simulation.add_client(
+            ClientSettings::new_pinned(0),
+            Workload::new_single(create_write(Operation::Purge { position: None })),
+        );
+        self.run_for_at_most(4000)?;
+        let kill = NodeFault::Kill { downtime: PURGE_TIMEOUT, closes_sockets: false };
+        let fault = match (ending, self.draw_integer(2)) {
+            (MirrorEnding::RegionLoss, 0) => Fault::Node(Target::AllNodes, kill),
+            (MirrorEnding::RegionLoss, 1) => Fault::Node(Target::AllNodes, NodeFault::Pause(PURGE_TIMEOUT)),
+            (MirrorEnding::RegionLoss, _) => Fault::Node(Target::AllNodes, NodeFault::DisconnectStore),
+            _ => Fault::Node(Target::Leaders, NodeFault::Shutdown),
+        };
+        self.simulation.context.triggers.clear();
+        self.simulation.inject_fault(fault);
+        self.simulation.set_mirror_reachable(!is_cut_off);
+        self.run_for_at_most(300)?;
+        self.start_promotion(ending)?;
+        if !self.finish_promotion()? {
+            return Ok(());
+        }
+        self.check_promoted_database()?;
+        self.simulation.run_for(REGION_OUTAGE)?;
+        self.check_old_primary(ending)?;
+        self.wait_for_purge()
+    }
+
+    /// After an outage it must not answer even while it cannot reach the witness.
+    fn check_old_primary(&mut self, ending: MirrorEnding) -> CheckResult {
+        self.simulation.context.oracle.mirror.is_primary_ended = ending == MirrorEnding::RegionLoss;
+        self.end_faults();
+        for index in 0..self.simulation.machines.len() {
+            let settings = ClientSettings::new_pinned(index);
+            self.simulation.add_client(settings, Workload::new_single(create_schema().remove(0)));
+        }
+        self.run_for_at_most(3000)?;
+        self.simulation.set_mirror_reachable(true);
+        self.simulation.wait_until(|simulation| {
+            let mut machines = simulation.machines.iter();
+            let index = machines.position(|machine| machine.get_node().is_none_or(|node| node.get_seal().is_none()));
+            Ok(index.map(|index| format!("node {index} of the old primary has not stopped")))
+        })?;
+        self.simulation.context.oracle.mirror.is_primary_ended = true;
+        self.simulation.run_for(STEP)?;
+        self.simulation.clients.iter_mut().for_each(|client| client.workload.stop_operations());
+        Ok(())
+    }
+
+    fn check_promoted_database(&mut self) -> CheckResult {
+        let oracle = &self.simulation.context.oracle;
+        let Some((fork_position, start_position)) = oracle.mirror.fork_position.zip(oracle.mirror.start_position)
+        else {
+            fail!(Promotion, "a promotion has succeeded without a valid claim and a checkpoint");
+        };
+        (self.report.is_promoted, self.report.lost_entry_count) = (true, oracle.get_position().0 - fork_position.0);
+        self.check_state(0, Consistency::AtPosition(start_position), Position(0))?;
+        for index in 0..MIRROR_NODE_COUNT {
+            let id = IntentId { writer_id: WriterId(index as u128 + 1), sequence: Sequence(0) };
+            let operation =
+                Operation::CreateTable { name: format!("promoted{index}").into(), options: TableOptions::default() };
+            let submission =
+                Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } };
+            let response = self.send_request(index, |_| ClientRequest::Submit {
+                submission: submission.clone().into(),
+                route: Route::Log,
+            })?;
+            let is_committed = matches!(&response, ClientResponse::Decided { verdict, .. }
+                if verdict.outcome == Outcome::Committed && verdict.position > start_position);
+            require!(is_committed, Promotion, "the promoted database answers a write with {response:?}");
+        }
+        Ok(())
+    }
+}
