@@ -144,8 +144,10 @@ impl Client {
         }
         self.intent_ids.advance_time(now);
         let (body, size_bytes) = self.create_body(request)?;
-        if self.pending.get_waiting_count() >= self.limits.max_pending_requests
-            || self.pending.get_total_bytes() + size_bytes > self.limits.max_pending_bytes
+        let is_bulk = matches!(&body, Body::Write(write) if !write.is_urgent) && !self.pending.is_empty();
+        let get_share = |limit| if is_bulk { send_queue::get_bulk_share(limit) } else { limit };
+        if self.pending.get_waiting_count() >= get_share(self.limits.max_pending_requests)
+            || self.pending.get_total_bytes() + size_bytes > get_share(self.limits.max_pending_bytes)
         {
             return Err(RefusalReason::QueueFull.into());
         }
@@ -365,6 +367,7 @@ impl Client {
             let submission = Arc::new(submission);
             Ok((
                 Body::Write(PendingWrite {
+                    is_urgent: submission.intent.operation.is_urgent(),
                     submission,
                     route,
                     is_ambiguous: false,

@@ -11,7 +11,7 @@ use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{IntentId, RequestId, Sequence, WriterId};
 use slotdb_format::model::{Operation, ReadRequest, ReadTimeouts, Route, Submission};
 use slotdb_format::time::Instant;
-use slotdb_format::wire::get_write_cost;
+use slotdb_format::wire::WriteCharge;
 
 use super::SequentialMap;
 use super::send_queue::SendQueue;
@@ -56,6 +56,8 @@ pub(super) enum Body {
 pub(super) struct PendingWrite {
     pub submission: Arc<Submission>,
     pub route: Route,
+    /// See [`Operation::is_urgent`].
+    pub is_urgent: bool,
     /// An attempt ended without a response, so the intent may be applied at any time.
     pub is_ambiguous: bool,
     /// The insert holds a share of the unfolded limit.
@@ -102,8 +104,9 @@ impl PendingRequest {
     }
 
     /// `None` for a request that needs no credit.
-    fn get_cost(&self) -> Option<usize> {
-        (matches!(self.body, Body::Write(_)) && !self.is_abort()).then(|| get_write_cost(self.size_bytes))
+    fn get_charge(&self) -> Option<WriteCharge> {
+        let Body::Write(write) = &self.body else { return None };
+        (!self.is_abort()).then(|| WriteCharge::new(self.size_bytes, write.is_urgent))
     }
 
     /// The catch-up timeout doubles each time that all `node_count` nodes have refused, so a node
@@ -173,7 +176,7 @@ impl PendingRequests {
             self.deadlines.insert((deadline, request_id));
         }
         self.total_bytes += request.size_bytes;
-        self.enter_phase(request_id, request.phase, request.is_stored(), request.get_cost());
+        self.enter_phase(request_id, request.phase, request.is_stored(), request.get_charge());
         self.requests.push(request_id.0, request);
     }
 
@@ -188,7 +191,7 @@ impl PendingRequests {
             self.deadlines.remove(&(deadline, request_id));
         }
         self.total_bytes -= request.size_bytes;
-        self.leave_phase(request_id, request.phase, request.is_stored(), request.get_cost());
+        self.leave_phase(request_id, request.phase, request.is_stored(), request.get_charge());
         Some(request)
     }
 
@@ -216,9 +219,9 @@ impl PendingRequests {
     pub fn set_phase(&mut self, request_id: RequestId, phase: Phase) {
         let Some(request) = self.requests.get_mut(request_id.0) else { return };
         let (old_phase, is_stored) = (std::mem::replace(&mut request.phase, phase), request.is_stored());
-        let cost = request.get_cost();
-        self.leave_phase(request_id, old_phase, is_stored, cost);
-        self.enter_phase(request_id, phase, is_stored, cost);
+        let charge = request.get_charge();
+        self.leave_phase(request_id, old_phase, is_stored, charge);
+        self.enter_phase(request_id, phase, is_stored, charge);
     }
 
     /// Restarts the timeout of a request at `download_time`, if it allows that and is not waiting for a fold. Returns
@@ -253,9 +256,9 @@ impl PendingRequests {
         let Some(request) = self.requests.get_mut(request_id.0) else { return };
         let (Some(deadline), phase) = (request.deadline.take(), request.phase) else { return };
         self.deadlines.remove(&(deadline, request_id));
-        let cost = request.get_cost();
-        self.leave_phase(request_id, phase, false, cost);
-        self.enter_phase(request_id, phase, true, cost);
+        let charge = request.get_charge();
+        self.leave_phase(request_id, phase, false, charge);
+        self.enter_phase(request_id, phase, true, charge);
     }
 
     /// Queues every request that was in flight on a connection that has ended.
@@ -340,18 +343,18 @@ impl PendingRequests {
         self.send_queue.has_in_flight()
     }
 
-    fn enter_phase(&mut self, request_id: RequestId, phase: Phase, is_stored: bool, cost: Option<usize>) {
+    fn enter_phase(&mut self, request_id: RequestId, phase: Phase, is_stored: bool, charge: Option<WriteCharge>) {
         match phase {
-            Phase::Queued => self.send_queue.add_queued(request_id, cost),
-            Phase::InFlight => self.send_queue.add_in_flight(is_stored, cost),
+            Phase::Queued => self.send_queue.add_queued(request_id, charge),
+            Phase::InFlight => self.send_queue.add_in_flight(is_stored, charge),
             Phase::Delayed(retry_time) => _ = self.delayed.insert((retry_time, request_id)),
         }
     }
 
-    fn leave_phase(&mut self, request_id: RequestId, phase: Phase, is_stored: bool, cost: Option<usize>) {
+    fn leave_phase(&mut self, request_id: RequestId, phase: Phase, is_stored: bool, charge: Option<WriteCharge>) {
         match phase {
-            Phase::Queued => self.send_queue.remove_queued(request_id, cost),
-            Phase::InFlight => self.send_queue.remove_in_flight(is_stored, cost),
+            Phase::Queued => self.send_queue.remove_queued(request_id, charge),
+            Phase::InFlight => self.send_queue.remove_in_flight(is_stored, charge),
             Phase::Delayed(retry_time) => _ = self.delayed.remove(&(retry_time, request_id)),
         }
     }

@@ -10,7 +10,7 @@
 
 use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{Advice, ClientRequest, ClientResponse, INITIAL_CREDIT_LIMIT, Placement};
+use slotdb_format::wire::{Advice, ClientRequest, ClientResponse, CreditLimits, Placement};
 
 use super::link::Node;
 use super::liveness::Liveness;
@@ -123,7 +123,10 @@ impl Client {
                         self.record_pong(now, silence);
                     }
                     ClientResponse::Advice(Advice { placement: Placement::Leave, .. }) => self.close_secondary(),
-                    ClientResponse::Advice(_) | ClientResponse::CreditLimit(_) | ClientResponse::Nodes(_) => {}
+                    ClientResponse::Advice(_)
+                    | ClientResponse::CreditLimit(_)
+                    | ClientResponse::CreditLimits(_)
+                    | ClientResponse::Nodes(_) => {}
                     _ => {
                         liveness.end_transfer();
                         return true;
@@ -190,7 +193,7 @@ impl Client {
         self.relocation.secondary = Some((old_id, Secondary::Draining { liveness, request_ids }));
         self.relocation.remaining_probe_count = 0;
         // The new node sends a limit only if the initial one does not do. The draining writes still count.
-        self.pending.send_queue.credit_limit = self.pending.send_queue.credit_limit.max(INITIAL_CREDIT_LIMIT);
+        self.pending.send_queue.credit_limits = self.pending.send_queue.credit_limits.join(CreditLimits::INITIAL);
         if self.relocation.is_leaving {
             self.close_secondary();
         }

@@ -7,7 +7,7 @@ use slotdb_format::ids::{ConnectionId, IntentId, KeyspaceId, RequestId};
 use slotdb_format::model::{Intent, Operation, Outcome, QueryResult, ReadResponse, Route, Verdict};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{Cause, ClientResponse, DenialCode, Refusal, RequestError};
+use slotdb_format::wire::{Cause, ClientResponse, CreditLimits, DenialCode, Refusal, RequestError};
 
 use super::liveness::Liveness;
 use super::pending::{Body, PendingRequest, Phase};
@@ -30,6 +30,7 @@ impl Client {
             ClientResponse::Pong
                 | ClientResponse::Advice(_)
                 | ClientResponse::CreditLimit(_)
+                | ClientResponse::CreditLimits(_)
                 | ClientResponse::Nodes(_)
         );
         match response {
@@ -67,8 +68,10 @@ impl Client {
                 }
             }
             ClientResponse::CreditLimit(limit) => {
-                self.pending.send_queue.credit_limit = limit.try_into().unwrap_or(usize::MAX)
+                self.pending.send_queue.credit_limits =
+                    CreditLimits::from_single(limit.try_into().unwrap_or(usize::MAX))
             }
+            ClientResponse::CreditLimits(limits) => self.pending.send_queue.credit_limits = limits,
             ClientResponse::Pong => {
                 if let Some(liveness) = self.link.get_liveness() {
                     let silence = liveness.handle_pong(now);

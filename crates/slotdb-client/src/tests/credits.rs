@@ -102,3 +102,20 @@ fn write_behind_a_full_socket_is_refused_at_half_of_its_timeout() {
     scenario.advance_ms(1);
     assert_eq!(scenario.get_result(started), Some(&Err(RefusalReason::LimitReached(WriteLimit::Credit).into())));
 }
+
+#[test]
+fn hold_passes_bulk_writes_that_fill_the_credit_and_the_limits_of_its_client() {
+    let limits = ClientLimits { max_in_flight_requests: 16, max_pending_requests: 32, ..Default::default() };
+    for credit_limit in [1, INITIAL_CREDIT_LIMIT as u64] {
+        let mut scenario = Scenario::with_config(7, 3, limits);
+        scenario.start_request(create_transaction(1));
+        scenario.respond(ClientResponse::CreditLimit(credit_limit));
+        while scenario.client.start_request(scenario.now, create_transaction(1), TIMEOUT).is_ok() {}
+        assert_eq!(scenario.take_submissions().len(), if credit_limit == 1 { 1 } else { 15 });
+        let kind = MutationKind::Create { value: vec![0].into(), ttl_ms: Some(1000) };
+        let mutations = vec![Mutation { table: "seats".into(), key: Key::from(1), kind }];
+        let operation = Operation::Transaction(Transaction { mutations, ..Transaction::default() });
+        let hold = scenario.start_request(Request::Write { operation, route: Route::Log });
+        assert_eq!(Some(scenario.take_submissions()[0].0.intent.id), hold.intent_id);
+    }
+}

@@ -24,7 +24,7 @@ use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{ConnectionId, IntentId, Position};
 use slotdb_format::log::{Batch, StoredVerdict};
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{ClientResponse, EncodedSubmission, FlowStatus, SizeClass, SubmissionGroup, v3};
+use slotdb_format::wire::{ClientResponse, EncodedSubmission, FlowStatus, SizeClass, SubmissionGroup, WriteCharge, v3};
 use slotdb_format::writer_day::WriterDay;
 use slotdb_txn::{IntentStatus, LoadedRecords, Snapshot};
 
@@ -119,7 +119,7 @@ impl Ingress {
     }
 
     pub fn get_flow_status(&self) -> FlowStatus {
-        FlowStatus { credit_limit: self.credits.compute_limit() as u64, ..self.counters }
+        FlowStatus { credit_limit: self.credits.compute_limits().bulk as u64, ..self.counters }
     }
 
     /// `accepts_credit` says that the client knows credit limits. A new write on the log's route takes only the loop.
@@ -139,7 +139,7 @@ impl Ingress {
             self.checked_connections.insert(connection_id);
         }
         let has_v4_peers = replica.state.get_catalog().get_cluster_version() < ClusterVersion::V5;
-        for ReceivedSubmission { mut submission, mut copy, route, is_never_stored, .. } in submissions {
+        for ReceivedSubmission { mut submission, mut copy, route, is_never_stored, is_urgent, .. } in submissions {
             if has_v4_peers && let Some(converted) = v3::convert_for_peers(&submission) {
                 (submission, copy) = (converted.clone(), converted);
             }
@@ -149,15 +149,16 @@ impl Ingress {
                 duplicates.push(submission);
                 continue;
             }
-            let node_limit = usage.find_exceeded_limit(submission.get_byte_count(), state_bytes);
-            if let Some(limit) = node_limit.or_else(|| account.find_exceeded_limit(&submission)) {
+            let charge = WriteCharge::new(submission.get_byte_count(), is_urgent);
+            let node_limit = usage.find_exceeded_limit(charge, state_bytes);
+            if let Some(limit) = node_limit.or_else(|| account.find_exceeded_limit(&submission, charge)) {
                 effects.counters.refusal_count += 1;
                 self.counters.record_refusal(limit);
                 let error = account.create_refusal(limit).into();
                 effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
                 continue;
             }
-            let accounted = account.add_submission(connection_id, &submission, usage);
+            let accounted = account.add_submission(connection_id, &submission, charge, usage);
             if !accounted.has_credit() {
                 submission.detach_from_arena();
             }

@@ -1,4 +1,4 @@
-//! The leader's credit limit: the cost that one connection may have unanswered in one size class.
+//! The leader's credit limit: the cost that one connection may have unanswered in one flow.
 //!
 //! Every connection of every node has the same limit, so under overload those that use the most wait and the others do
 //! not. A flow's unanswered cost is its rate times its latency. So when the queueing delay has exceeded its target for a

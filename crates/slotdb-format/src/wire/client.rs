@@ -148,6 +148,8 @@ pub enum ClientResponse {
     },
     /// The addresses that the cluster's nodes advertise. Sent only after `WatchNodes`.
     Nodes(Vec<String>),
+    /// As `CreditLimit`, with a higher limit for urgent writes.
+    CreditLimits(super::CreditLimits),
 }
 
 impl ClientResponse {

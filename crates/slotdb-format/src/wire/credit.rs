@@ -1,11 +1,14 @@
 //! What a client and a node must agree on for flow control: a write's cost, its size class, and the limits that
 //! refuse it.
 //!
-//! A credit limit bounds the cost of the unanswered writes of one connection in one size class. Every answer returns
+//! A credit limit bounds the cost of the unanswered writes of one *flow*: those of one connection that have the same
+//! size class and urgency. Every answer returns
 //! its write's cost, so a node sends a message only when the limit changes. A write may be sent while the unanswered
 //! cost is below the limit, whatever its own cost is.
 
 use serde::{Deserialize, Serialize};
+
+use super::ClientResponse;
 
 /// The credit limit of a connection until its node has sent one.
 pub const INITIAL_CREDIT_LIMIT: usize = 256 << 10;
@@ -37,6 +40,73 @@ impl SizeClass {
 
     pub fn get_index(self) -> usize {
         self.0.into()
+    }
+}
+
+/// What one write counts against the credit of its connection.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteCharge {
+    /// Of the encoded submission.
+    pub byte_count: u32,
+    /// See [`crate::model::Operation::is_urgent`].
+    pub is_urgent: bool,
+}
+
+impl WriteCharge {
+    pub const FLOW_COUNT: usize = 2 * SizeClass::COUNT;
+
+    pub fn new(byte_count: usize, is_urgent: bool) -> Self {
+        Self { byte_count: byte_count.try_into().unwrap_or(u32::MAX), is_urgent }
+    }
+
+    pub fn get_cost(self) -> usize {
+        get_write_cost(self.byte_count as usize)
+    }
+
+    pub fn is_base_class(self) -> bool {
+        SizeClass::from_cost(self.get_cost()) == SizeClass::BASE
+    }
+
+    /// Below [`Self::FLOW_COUNT`].
+    pub fn get_flow_index(self) -> usize {
+        2 * SizeClass::from_cost(self.get_cost()).get_index() + usize::from(self.is_urgent)
+    }
+
+    pub fn is_urgent_flow(flow_index: usize) -> bool {
+        flow_index % 2 == 1
+    }
+}
+
+/// The limit of each flow of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreditLimits {
+    pub bulk: usize,
+    /// At least `bulk`.
+    pub urgent: usize,
+}
+
+impl CreditLimits {
+    pub const INITIAL: Self = Self::from_single(INITIAL_CREDIT_LIMIT);
+
+    pub const fn from_single(limit: usize) -> Self {
+        Self { bulk: limit, urgent: limit }
+    }
+
+    pub fn get_flow_limit(self, flow_index: usize) -> usize {
+        if WriteCharge::is_urgent_flow(flow_index) { self.urgent } else { self.bulk }
+    }
+
+    /// The higher of each limit.
+    #[must_use]
+    pub fn join(self, other: Self) -> Self {
+        Self { bulk: self.bulk.max(other.bulk), urgent: self.urgent.max(other.urgent) }
+    }
+
+    pub fn to_response(self) -> ClientResponse {
+        match self.urgent == self.bulk {
+            true => ClientResponse::CreditLimit(self.bulk as u64),
+            false => ClientResponse::CreditLimits(self),
+        }
     }
 }
 

@@ -22,7 +22,8 @@ pub use client::{
     ZonalBucketStatus, ZonalNodeStatus, decode_request_frame,
 };
 pub use credit::{
-    FlowStatus, INITIAL_CREDIT_LIMIT, MAX_CREDIT_LIMIT, SizeClass, WRITE_OVERHEAD_COST, WriteLimit, get_write_cost,
+    CreditLimits, FlowStatus, INITIAL_CREDIT_LIMIT, MAX_CREDIT_LIMIT, SizeClass, WRITE_OVERHEAD_COST, WriteCharge,
+    WriteLimit, get_write_cost,
 };
 pub use mirror::{MIRROR_SLOT_INTERVAL, MirrorProgress};
 pub use page::EncodedPage;

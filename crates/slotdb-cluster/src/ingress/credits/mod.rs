@@ -1,6 +1,6 @@
 //! Passes the leader's credit limit on to the connections, and holds the writes that exceed it.
 //!
-//! A *flow* is the writes of one connection in one size class. Flows share no queue: a write waits only for answers
+//! A *flow* is the writes of one connection with one size class and urgency. Flows share no queue: a write waits only for answers
 //! to its own flow. A client that knows its limit keeps its excess itself, so only the writes that were in transit
 //! when the limit fell wait here. Any other client is refused once a second limit waits.
 //! See `journal/credits.md`.
@@ -12,8 +12,7 @@ use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{ConnectionId, IntentId};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{
-    ClientResponse, EncodedSubmission, INITIAL_CREDIT_LIMIT, MAX_CREDIT_LIMIT, Refusal, SizeClass, WRITE_OVERHEAD_COST,
-    WriteLimit, get_write_cost,
+    CreditLimits, EncodedSubmission, MAX_CREDIT_LIMIT, Refusal, WRITE_OVERHEAD_COST, WriteCharge, WriteLimit,
 };
 
 use crate::node::config::NodeTuning;
@@ -22,11 +21,14 @@ use crate::wire::{CreditUsage, MIN_CLUSTER_COST, PeerMessage, STANDBY_PING_INTER
 
 const REPORT_INTERVAL: Duration = STANDBY_PING_INTERVAL.saturating_mul(2);
 
+/// That of a large bulk write. A small urgent one has rank 0, and a higher rank is refused earlier.
+const MAX_RANK: usize = 2;
+
 /// What a pending submission counts against.
 #[derive(Clone, Copy)]
 pub(super) struct AccountedUsage {
     connection_id: ConnectionId,
-    byte_count: u32,
+    charge: WriteCharge,
     /// It has left the queue of its flow.
     has_credit: bool,
 }
@@ -34,10 +36,6 @@ pub(super) struct AccountedUsage {
 impl AccountedUsage {
     pub fn has_credit(self) -> bool {
         self.has_credit
-    }
-
-    fn get_cost(self) -> usize {
-        get_write_cost(self.byte_count as usize)
     }
 }
 
@@ -52,13 +50,13 @@ struct CreditFlow {
 
 /// The flows of one connection.
 pub(super) struct Account {
-    flows: [CreditFlow; SizeClass::COUNT],
-    /// The limit for the current run of submissions.
-    flow_limit: usize,
+    flows: [CreditFlow; WriteCharge::FLOW_COUNT],
+    /// For the current run of submissions.
+    flow_limits: CreditLimits,
     pending_count: usize,
-    /// The latest limit that the client was given, and the highest.
-    limit: usize,
-    highest_limit: usize,
+    /// The latest limits that the client was given, and the highest.
+    limits: CreditLimits,
+    highest_limits: CreditLimits,
     pub accepts_credit: bool,
     /// The client has written under a dated id, so it can decode `Refusal::WriterRetired`.
     pub has_dated_writer: bool,
@@ -67,13 +65,20 @@ pub(super) struct Account {
     is_changed: bool,
 }
 
+/// Of some flows: how many have sent submissions, and their cost.
+#[derive(Default)]
+struct SentTotals {
+    flow_count: usize,
+    cost: usize,
+}
+
 /// The sums over all accounts, and their limits.
 pub(super) struct NodeUsage {
     pending_count: usize,
     pending_bytes: usize,
-    /// Of the flows of the base class: how many have sent submissions, and their cost.
-    base_flow_count: usize,
-    base_class_cost: usize,
+    base_class: SentTotals,
+    urgent: SentTotals,
+    bulk: SentTotals,
     /// The highest `CreditFlow::sent_cost` that a submission has caused since the last report.
     largest_flow_cost: usize,
     max_pending_count: usize,
@@ -96,8 +101,9 @@ impl Credits {
         let usage = NodeUsage {
             pending_count: 0,
             pending_bytes: 0,
-            base_flow_count: 0,
-            base_class_cost: 0,
+            base_class: SentTotals::default(),
+            urgent: SentTotals::default(),
+            bulk: SentTotals::default(),
             largest_flow_cost: 0,
             max_pending_count: tuning.max_pending_intents,
             max_pending_bytes: tuning.max_pending_bytes,
@@ -119,15 +125,15 @@ impl Credits {
 
     /// The cost of the base class's submissions that are on their way through the cluster.
     pub fn get_base_class_cost(&self) -> usize {
-        self.usage.base_class_cost
+        self.usage.base_class.cost
     }
 
     /// For a run of submissions that `connection_id` has sent.
     pub(super) fn open_account(&mut self, connection_id: ConnectionId) -> (&mut Account, &mut NodeUsage) {
-        let limit = self.compute_limit();
+        let limits = self.compute_limits();
         let account = self.accounts.entry(connection_id).or_insert_with(|| Box::new(Account::new()));
         account.mark_changed(connection_id, &mut self.changed_ids);
-        account.flow_limit = limit;
+        account.flow_limits = limits;
         (account, &mut self.usage)
     }
 
@@ -140,7 +146,7 @@ impl Credits {
     pub(super) fn force_credit(&mut self, accounted: &mut AccountedUsage) {
         if !accounted.has_credit() {
             let account = self.accounts.get_mut(&accounted.connection_id).expect("a pending submission has an account");
-            account.flows[SizeClass::from_cost(accounted.get_cost()).get_index()].waiting_cost -= accounted.get_cost();
+            account.flows[accounted.charge.get_flow_index()].waiting_cost -= accounted.charge.get_cost();
             account.add_sent_cost(accounted, &mut self.usage);
         }
     }
@@ -165,17 +171,21 @@ impl Credits {
     /// The next waiting submission whose flow has credit. The caller passes it to `force_credit` if it is still pending.
     /// Meanwhile it tells the changed connections their limits.
     pub(super) fn poll_released(&mut self, effects: &mut Effects) -> Option<IntentId> {
-        let limit = self.compute_limit();
+        let limits = self.compute_limits();
         while let Some(&connection_id) = self.changed_ids.last() {
             let account = self.accounts.get_mut(&connection_id).expect("a changed account exists");
-            let mut open_flows = account.flows.iter_mut().filter(|flow| flow.sent_cost < limit);
-            if let Some(intent_id) = open_flows.find_map(|flow| flow.waiting.pop_front()) {
+            let mut open_flows = account
+                .flows
+                .iter_mut()
+                .enumerate()
+                .filter(|(index, flow)| flow.sent_cost < limits.get_flow_limit(*index));
+            if let Some(intent_id) = open_flows.find_map(|(_, flow)| flow.waiting.pop_front()) {
                 return Some(intent_id);
             }
             self.changed_ids.pop();
             account.is_changed = false;
             if !account.is_closed {
-                account.update_client(connection_id, limit, effects);
+                account.update_client(connection_id, limits, effects);
             } else if account.pending_count == 0 {
                 self.accounts.remove(&connection_id);
             }
@@ -197,34 +207,45 @@ impl Credits {
 
     /// No flow gets more than what is left of the node's limits, so the flows together stay below them. The share of
     /// `MIN_CLUSTER_COST` comes first, so that others who fill the node do not hold a small load back.
-    pub(super) fn compute_limit(&self) -> usize {
-        let usage = &self.usage;
-        let min_limit = MIN_CLUSTER_COST / (self.node_count * usage.base_flow_count.max(1));
-        let free_count = usage.max_pending_count.saturating_sub(usage.pending_count);
-        let free_cost = usage.get_free_bytes(false).min(free_count.saturating_mul(WRITE_OVERHEAD_COST));
-        self.leader_limit.min(free_cost).max(min_limit).max(1)
+    /// The urgent flows together may have as much as the bulk ones, so they are limited only if they are most of the load.
+    pub(super) fn compute_limits(&self) -> CreditLimits {
+        let (usage, min_cost) = (&self.usage, MIN_CLUSTER_COST / self.node_count);
+        let free_count = usage.get_free_count(false);
+        let free_cost = usage.get_free_bytes(MAX_RANK).min(free_count.saturating_mul(WRITE_OVERHEAD_COST));
+        let bulk = self.leader_limit.min(free_cost).max(min_cost / usage.base_class.flow_count.max(1)).max(1);
+        let urgent = bulk.max(usage.bulk.cost.max(min_cost) / usage.urgent.flow_count.max(1)).min(MAX_CREDIT_LIMIT);
+        CreditLimits { bulk, urgent }
     }
 }
 
 impl NodeUsage {
-    /// The limit that refuses a submission of `byte_count` bytes while the state has `state_bytes` in memory.
-    /// The end of each limit on bytes is left to smaller submissions.
-    pub fn find_exceeded_limit(&self, byte_count: usize, state_bytes: usize) -> Option<WriteLimit> {
-        let is_base_class = SizeClass::from_cost(get_write_cost(byte_count)) == SizeClass::BASE;
-        let max_state_bytes = if is_base_class { self.max_state_bytes } else { self.max_state_bytes / 4 * 3 };
-        if self.pending_count >= self.max_pending_count {
+    /// The limit that refuses a submission while the state has `state_bytes` in memory.
+    /// The end of each limit is left to urgent and to small submissions.
+    pub fn find_exceeded_limit(&self, charge: WriteCharge, state_bytes: usize) -> Option<WriteLimit> {
+        let rank = usize::from(!charge.is_urgent) + usize::from(!charge.is_base_class());
+        let max_state_bytes = self.max_state_bytes - self.max_state_bytes / 8 * rank;
+        if self.get_free_count(charge.is_urgent) == 0 {
             Some(WriteLimit::PendingCount(self.max_pending_count as u64))
-        } else if byte_count > self.get_free_bytes(is_base_class) / 2 && self.pending_bytes > 0 {
+        } else if charge.byte_count as usize > self.get_free_bytes(rank) / 2 && self.pending_bytes > 0 {
             Some(WriteLimit::PendingBytes(self.max_pending_bytes as u64))
         } else {
             (state_bytes > max_state_bytes).then_some(WriteLimit::StateMemory(max_state_bytes as u64))
         }
     }
 
-    /// The last sixteenth is for the base class.
-    fn get_free_bytes(&self, is_base_class: bool) -> usize {
-        let reserved_bytes = if is_base_class { 0 } else { self.max_pending_bytes / 16 };
-        self.max_pending_bytes.saturating_sub(self.pending_bytes + reserved_bytes)
+    fn get_free_count(&self, is_urgent: bool) -> usize {
+        let reserved_count = if is_urgent { 0 } else { self.max_pending_count / 16 };
+        self.max_pending_count.saturating_sub(self.pending_count + reserved_count)
+    }
+
+    fn get_free_bytes(&self, rank: usize) -> usize {
+        self.max_pending_bytes.saturating_sub(self.pending_bytes + self.max_pending_bytes / 32 * rank)
+    }
+
+    /// The totals that include the flow of `charge`.
+    fn iter_totals(&mut self, charge: WriteCharge) -> impl Iterator<Item = &mut SentTotals> {
+        let by_urgency = if charge.is_urgent { &mut self.urgent } else { &mut self.bulk };
+        charge.is_base_class().then_some(&mut self.base_class).into_iter().chain([by_urgency])
     }
 }
 
@@ -232,10 +253,10 @@ impl Account {
     fn new() -> Self {
         Self {
             flows: Default::default(),
-            flow_limit: 0,
+            flow_limits: CreditLimits::INITIAL,
             pending_count: 0,
-            limit: INITIAL_CREDIT_LIMIT,
-            highest_limit: INITIAL_CREDIT_LIMIT,
+            limits: CreditLimits::INITIAL,
+            highest_limits: CreditLimits::INITIAL,
             accepts_credit: false,
             has_dated_writer: false,
             is_closed: false,
@@ -244,9 +265,10 @@ impl Account {
     }
 
     /// A client that knows credit may have had its highest limit in transit. Any other slows down only when it is refused.
-    pub fn find_exceeded_limit(&self, submission: &EncodedSubmission) -> Option<WriteLimit> {
-        let max_cost = if self.accepts_credit { self.highest_limit } else { self.flow_limit };
-        let is_exceeded = self.flows[submission.get_size_class().get_index()].waiting_cost >= max_cost;
+    pub fn find_exceeded_limit(&self, submission: &EncodedSubmission, charge: WriteCharge) -> Option<WriteLimit> {
+        let limits = if self.accepts_credit { self.highest_limits } else { self.flow_limits };
+        let max_cost = limits.get_flow_limit(charge.get_flow_index());
+        let is_exceeded = self.flows[charge.get_flow_index()].waiting_cost >= max_cost;
         (is_exceeded && !submission.is_abort()).then_some(WriteLimit::ExcessCost(max_cost as u64))
     }
 
@@ -260,48 +282,48 @@ impl Account {
         &mut self,
         connection_id: ConnectionId,
         submission: &EncodedSubmission,
+        charge: WriteCharge,
         usage: &mut NodeUsage,
     ) -> AccountedUsage {
-        let byte_count = submission.get_byte_count();
-        let mut accounted = AccountedUsage { connection_id, byte_count: byte_count as u32, has_credit: false };
+        let mut accounted = AccountedUsage { connection_id, charge, has_credit: false };
         self.pending_count += 1;
-        (usage.pending_count, usage.pending_bytes) = (usage.pending_count + 1, usage.pending_bytes + byte_count);
-        let flow = &mut self.flows[submission.get_size_class().get_index()];
-        if (flow.sent_cost < self.flow_limit && flow.waiting.is_empty()) || submission.is_abort() {
+        usage.pending_count += 1;
+        usage.pending_bytes += charge.byte_count as usize;
+        let limit = self.flow_limits.get_flow_limit(charge.get_flow_index());
+        let flow = &mut self.flows[charge.get_flow_index()];
+        if (flow.sent_cost < limit && flow.waiting.is_empty()) || submission.is_abort() {
             self.add_sent_cost(&mut accounted, usage);
         } else {
             flow.waiting.push_back(submission.get_id());
-            flow.waiting_cost += accounted.get_cost();
+            flow.waiting_cost += charge.get_cost();
         }
         accounted
     }
 
     fn add_sent_cost(&mut self, accounted: &mut AccountedUsage, usage: &mut NodeUsage) {
-        let (cost, class) = (accounted.get_cost(), SizeClass::from_cost(accounted.get_cost()));
-        let flow = &mut self.flows[class.get_index()];
-        if class == SizeClass::BASE {
-            usage.base_flow_count += usize::from(flow.sent_cost == 0);
-            usage.base_class_cost += cost;
+        let (cost, flow) = (accounted.charge.get_cost(), &mut self.flows[accounted.charge.get_flow_index()]);
+        for totals in usage.iter_totals(accounted.charge) {
+            totals.flow_count += usize::from(flow.sent_cost == 0);
+            totals.cost += cost;
         }
         flow.sent_cost += cost;
         usage.largest_flow_cost = usage.largest_flow_cost.max(flow.sent_cost);
         accounted.has_credit = true;
     }
 
-    fn remove_usage(&mut self, accounted: AccountedUsage, usage: &mut NodeUsage) {
-        let (cost, class) = (accounted.get_cost(), SizeClass::from_cost(accounted.get_cost()));
+    fn remove_usage(&mut self, AccountedUsage { charge, has_credit, .. }: AccountedUsage, usage: &mut NodeUsage) {
         self.pending_count -= 1;
         usage.pending_count -= 1;
-        usage.pending_bytes -= accounted.byte_count as usize;
-        let flow = &mut self.flows[class.get_index()];
-        if !accounted.has_credit() {
+        usage.pending_bytes -= charge.byte_count as usize;
+        let (cost, flow) = (charge.get_cost(), &mut self.flows[charge.get_flow_index()]);
+        if !has_credit {
             flow.waiting_cost -= cost;
             return;
         }
         flow.sent_cost -= cost;
-        if class == SizeClass::BASE {
-            usage.base_flow_count -= usize::from(flow.sent_cost == 0);
-            usage.base_class_cost -= cost;
+        for totals in usage.iter_totals(charge) {
+            totals.flow_count -= usize::from(flow.sent_cost == 0);
+            totals.cost -= cost;
         }
     }
 
@@ -311,12 +333,15 @@ impl Account {
         }
     }
 
-    fn update_client(&mut self, connection_id: ConnectionId, limit: usize, effects: &mut Effects) {
-        // A client that is far from its limit needs no higher one.
-        let is_needed = limit < self.limit || self.flows.iter().any(|flow| flow.sent_cost >= self.limit / 4);
-        if self.accepts_credit && is_needed && limit.abs_diff(self.limit) > self.limit / 16 {
-            (self.limit, self.highest_limit) = (limit, self.highest_limit.max(limit));
-            effects.respond(connection_id, ClientResponse::CreditLimit(limit as u64));
+    fn update_client(&mut self, connection_id: ConnectionId, limits: CreditLimits, effects: &mut Effects) {
+        let is_outdated = |(index, flow): (usize, &CreditFlow)| {
+            let (known_limit, limit) = (self.limits.get_flow_limit(index), limits.get_flow_limit(index));
+            // A client that is far from its limit needs no higher one.
+            (limit < known_limit || flow.sent_cost >= known_limit / 4) && limit.abs_diff(known_limit) > known_limit / 16
+        };
+        if self.accepts_credit && limits != self.limits && self.flows.iter().enumerate().any(is_outdated) {
+            (self.limits, self.highest_limits) = (limits, self.highest_limits.join(limits));
+            effects.respond(connection_id, limits.to_response());
         }
     }
 }

@@ -1,5 +1,6 @@
 use slotdb_format::ids::{Sequence, WriterId};
 use slotdb_format::model::{Insert, Intent, Operation, Submission};
+use slotdb_format::wire::INITIAL_CREDIT_LIMIT;
 
 use super::*;
 use crate::node::io::Output;
@@ -15,13 +16,15 @@ struct Scenario {
     credits: Credits,
     /// By sequence number.
     usages: Vec<AccountedUsage>,
+    /// Of the next submissions.
+    is_urgent: bool,
 }
 
 impl Scenario {
     fn new(leader_limit: usize) -> Self {
         let mut credits = Credits::new(&NodeTuning::default());
         credits.set_leader_limit(Some(leader_limit), NODE_COUNT);
-        Self { credits, usages: Vec::new() }
+        Self { credits, usages: Vec::new(), is_urgent: false }
     }
 
     /// Returns how many of the submissions have credit. Refused ones get no sequence number.
@@ -34,8 +37,9 @@ impl Scenario {
             let operation = Operation::Insert(Insert::new("orders", 1, vec![0; value_bytes]));
             let intent = Intent { id, settled_below: Sequence(0), operation };
             let submission = EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent });
-            if account.find_exceeded_limit(&submission).is_none() {
-                self.usages.push(account.add_submission(connection_id, &submission, usage));
+            let charge = WriteCharge::new(submission.get_byte_count(), self.is_urgent);
+            if account.find_exceeded_limit(&submission, charge).is_none() {
+                self.usages.push(account.add_submission(connection_id, &submission, charge, usage));
             }
         }
         self.usages[first_index..].iter().filter(|accounted| accounted.has_credit()).count()
@@ -62,7 +66,8 @@ fn write_waits_only_for_answers_to_its_own_connection_and_size_class() {
     assert_eq!(scenario.submit_writes(FLOODING, 2, LARGE_BYTES), 1);
     assert_eq!(scenario.submit_writes(FLOODING, 20, SMALL_BYTES), 10);
     assert_eq!(scenario.submit_writes(OTHER, 1, LARGE_BYTES), 1);
-    assert_eq!(scenario.run_step(), (vec![], vec!["2 CreditLimit(9000)".to_owned()]));
+    let (released, outputs) = scenario.run_step();
+    assert!(released.is_empty() && outputs.len() == 1 && outputs[0].contains("bulk: 9000"), "{outputs:?}");
     scenario.credits.release_usages(&scenario.usages[2..5]);
     assert_eq!(scenario.run_step(), (vec![12, 13, 14], vec![]));
     scenario.credits.release_usages(&scenario.usages[..1]);
@@ -84,12 +89,12 @@ fn client_is_refused_beyond_its_credit_and_what_it_may_have_had_in_transit() {
 fn small_load_has_credit_whatever_the_leader_grants_and_a_lost_leader_changes_nothing() {
     let mut scenario = Scenario::new(1);
     scenario.credits.set_leader_limit(None, 2);
-    assert_eq!(scenario.credits.compute_limit(), MIN_CLUSTER_COST / 2);
+    assert_eq!(scenario.credits.compute_limits().bulk, MIN_CLUSTER_COST / 2);
     assert_eq!([FLOODING, OTHER].map(|id| scenario.submit_writes(id, 100, SMALL_BYTES)), [100; 2]);
-    assert_eq!(scenario.credits.compute_limit(), MIN_CLUSTER_COST / 4);
+    assert_eq!(scenario.credits.compute_limits().bulk, MIN_CLUSTER_COST / 4);
     assert_eq!(scenario.credits.poll_report(Instant(1_000_000)), None);
     scenario.credits.usage.pending_bytes = scenario.credits.usage.max_pending_bytes;
-    assert_eq!(scenario.credits.compute_limit(), MIN_CLUSTER_COST / 4);
+    assert_eq!(scenario.credits.compute_limits().bulk, MIN_CLUSTER_COST / 4);
 }
 
 #[test]
@@ -101,19 +106,38 @@ fn account_of_a_closed_connection_ends_with_its_last_submission() {
     scenario.credits.release_usages(&scenario.usages);
     scenario.run_step();
     assert!(scenario.credits.accounts.is_empty());
-    assert_eq!((scenario.credits.usage.pending_bytes, scenario.credits.usage.base_flow_count), (0, 0));
+    assert_eq!((scenario.credits.usage.pending_bytes, scenario.credits.usage.base_class.flow_count), (0, 0));
 }
 
 #[test]
-fn end_of_each_limit_on_bytes_is_left_to_smaller_writes() {
+fn urgent_writes_wait_for_no_bulk_write_and_are_limited_once_they_are_most_of_the_load() {
+    let mut scenario = Scenario::new(1000);
+    assert_eq!(scenario.submit_writes(OTHER, 5, SMALL_BYTES), 2);
+    assert_eq!(scenario.submit_writes(OTHER, 1, LARGE_BYTES), 1);
+    scenario.is_urgent = true;
+    assert_eq!(scenario.submit_writes(OTHER, 100, SMALL_BYTES), 100);
+    assert!(scenario.submit_writes(OTHER, 100, SMALL_BYTES) < 10);
+    scenario.credits.release_usages(&scenario.usages[..6]);
+    assert_eq!(scenario.credits.compute_limits(), CreditLimits::from_single(1000));
+}
+
+#[test]
+fn end_of_each_limit_is_left_to_urgent_and_to_small_writes() {
     let mut usage = Scenario::new(1).credits.usage;
     let (max_state_bytes, max_bytes) = (usage.max_state_bytes, usage.max_pending_bytes);
-    let find_limits = |usage: &NodeUsage, state_bytes| {
-        [SMALL_BYTES, LARGE_BYTES].map(|byte_count| usage.find_exceeded_limit(byte_count, state_bytes))
+    let list_admitted = |usage: &NodeUsage, state_bytes| {
+        [(SMALL_BYTES, true), (LARGE_BYTES, true), (SMALL_BYTES, false), (LARGE_BYTES, false)].map(
+            |(size, is_urgent)| usage.find_exceeded_limit(WriteCharge::new(size, is_urgent), state_bytes).is_none(),
+        )
     };
-    let lower_limit = Some(WriteLimit::StateMemory(max_state_bytes as u64 / 4 * 3));
-    assert_eq!(find_limits(&usage, max_state_bytes), [None, lower_limit]);
-    assert_eq!(find_limits(&usage, max_state_bytes + 1)[0], Some(WriteLimit::StateMemory(max_state_bytes as u64)));
+    assert_eq!(list_admitted(&usage, max_state_bytes / 4 * 3), [true; 4]);
+    assert_eq!(list_admitted(&usage, max_state_bytes / 4 * 3 + 1), [true, true, true, false]);
+    assert_eq!(list_admitted(&usage, max_state_bytes), [true, false, false, false]);
+    assert_eq!(list_admitted(&usage, max_state_bytes + 1), [false; 4]);
     usage.pending_bytes = max_bytes / 16 * 15 - LARGE_BYTES;
-    assert_eq!(find_limits(&usage, 0), [None, Some(WriteLimit::PendingBytes(max_bytes as u64))]);
+    assert_eq!(list_admitted(&usage, 0), [true, true, true, false]);
+    usage.pending_bytes = max_bytes / 32 * 31;
+    assert_eq!(list_admitted(&usage, 0), [true, false, false, false]);
+    (usage.pending_bytes, usage.pending_count) = (0, usage.max_pending_count / 16 * 15);
+    assert_eq!(list_admitted(&usage, 0), [true, true, false, false]);
 }

@@ -7,6 +7,7 @@
 //! | Every commit has its results | They are sent once a write other than an insert has had route `Auto` |
 //! | `AbortUnstored` | An abort with route `Direct` |
 //! | `CreatePinnedIndex` | A position in the table's name |
+//! | `CreditLimits` | The limit of bulk writes, for all |
 //! | `PurgeCheck` | A listing of no conflicts |
 //! | The `selection` of a scan, the `code` of a denial, the `cluster_version` of a status | Absent |
 //! | `WrittenHeads`, `IsCommitted`, `SplitKeys`, `WatchNodes` | Absent |
@@ -100,6 +101,9 @@ impl NodeAdapter {
             &ClientResponse::DecidedWithResults { intent_id, position, .. } if !self.accepts_results.load(Relaxed) => {
                 let verdict = Verdict::new(position, Outcome::Committed);
                 Some(encode_value(&ClientResponse::Decided { intent_id, verdict }))
+            }
+            ClientResponse::CreditLimits(limits) => {
+                Some(encode_value(&ClientResponse::CreditLimit(limits.bulk as u64)))
             }
             ClientResponse::Status { status, .. } => {
                 Some(remove_suffix(encode_value(response), &status.cluster_version))
