@@ -17,7 +17,7 @@ pub(super) const EFFECT_COST: usize = 64;
 pub(super) const MAX_BASE_CHARGE_FACTOR: usize = 4;
 /// The last level has no highest cost.
 const LEVEL_COUNT: usize = 8;
-pub(super) const CLASS_COUNT: usize = 3 * LEVEL_COUNT;
+pub(super) const CLASS_COUNT: usize = 4 * LEVEL_COUNT;
 const HISTORY_SLOT_COUNT: usize = 1 << 14;
 /// A sample counts as at most this multiple of the estimate, since a thread may be preempted during a measurement.
 const MAX_SAMPLE_FACTOR: usize = 8;
@@ -49,17 +49,20 @@ pub(super) struct CostClass {
     /// It scans or writes over `max_inline_json_bytes`. No such submission runs while a worker evaluates one,
     /// so no large row changes and the worker's results stay valid. It implies `is_paced`.
     pub is_exclusive: bool,
+    /// Its operations are urgent, so they share neither a queue nor a rate with bulk writes. It implies `is_paced`, and
+    /// excludes `is_exclusive`.
+    pub is_urgent: bool,
 }
 
 impl CostClass {
-    pub const BASE: Self = Self { level: 0, is_paced: false, is_exclusive: false };
+    pub const BASE: Self = Self { level: 0, is_paced: false, is_exclusive: false, is_urgent: false };
 
     pub fn from_index(index: usize) -> Self {
-        Self { level: index / 3, is_paced: index % 3 >= 1, is_exclusive: index % 3 == 2 }
+        Self { level: index / 4, is_paced: index % 4 >= 1, is_urgent: index % 4 == 1, is_exclusive: index % 4 == 3 }
     }
 
     pub fn get_index(self) -> usize {
-        3 * self.level + usize::from(self.is_paced) + usize::from(self.is_exclusive)
+        4 * self.level + 2 * usize::from(self.is_paced) + usize::from(self.is_exclusive) - usize::from(self.is_urgent)
     }
 }
 

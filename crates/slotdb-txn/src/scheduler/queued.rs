@@ -1,5 +1,6 @@
 //! One submission on its way into the open batch.
 
+use slotdb_format::codec::get_encoded_size;
 use slotdb_format::ids::WriterId;
 use slotdb_format::model::{Check, Operation, Submission};
 use slotdb_format::store::InboxName;
@@ -25,7 +26,7 @@ pub(super) struct QueuedSubmission {
     pub deadline: Instant,
     /// A lower bound from the submission's size, raised when an attempt or a load exceeds it.
     pub known_cost: usize,
-    /// The same, raised only when an attempt would log more.
+    /// The same without the checks, raised only when an attempt would log more.
     pub write_cost: usize,
     /// What its attempts, loads and evaluations on workers have used.
     pub measured_cost: usize,
@@ -59,6 +60,8 @@ impl QueuedSubmission {
     ) -> Self {
         let byte_count = encoded.get_byte_count();
         let known_cost = byte_count + KEY_COST * count_keys(&submission);
+        let checks = submission.intent.operation.get_transaction().map_or(&[][..], |transaction| &transaction.checks);
+        let write_cost = known_cost.saturating_sub(get_encoded_size(&checks) + KEY_COST * checks.len());
         Self {
             shape_hash: hash_shape(&submission),
             submission,
@@ -67,7 +70,7 @@ impl QueuedSubmission {
             received_at,
             deadline: received_at.map_or(Instant::NEVER, |received_at| encoded.get_deadline(received_at)),
             known_cost,
-            write_cost: known_cost,
+            write_cost,
             measured_cost: 0,
             expected_cost: known_cost,
             class: CostClass::BASE,
@@ -98,6 +101,8 @@ impl QueuedSubmission {
         self.class.level = find_level(self.expected_cost, limits.base_class_cost);
         self.class.is_exclusive = self.known_cost > limits.max_inline_json_bytes.max(limits.base_class_cost);
         self.class.is_paced = self.class.is_exclusive || self.write_cost > limits.base_class_cost;
+        self.class.is_urgent =
+            self.class.is_paced && !self.class.is_exclusive && self.submission.intent.operation.is_urgent();
     }
 
     /// The level of `known_cost`. It is part of the kind, so a writer's requests for large rows say nothing about

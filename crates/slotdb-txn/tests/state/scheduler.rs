@@ -548,3 +548,31 @@ fn listing_in_a_takeover_releases_only_earlier_writes_of_ordinary_tables() {
     assert_eq!(scenario.close_batch(), [2]);
     assert_eq!(finish_search(&mut scenario, Instant::NEVER, false), [1, 3]);
 }
+
+/// Writer 1 has a queue of 200 bulk rows of 10 kB, and then sends `operation`. Returns how many of them precede it.
+fn count_bulk_rows_before(operation: Operation) -> usize {
+    let mut scenario = Scenario::start(TestDatabase::new());
+    let text = format!("\"{}\"", "x".repeat(10_000));
+    scenario.submit(None, [(2, 0, put_small_row(2))]);
+    scenario.submit(None, (0..200).map(|sequence| (1, sequence, write_rows([put_seat(1, &text)]))));
+    scenario.submit(None, [(1, 200, operation)]);
+    scenario.close_batches(200);
+    let entries = scenario.batches.iter().flat_map(|batch| batch.iter_entry_refs());
+    entries.take_while(|(_, entry)| entry.get_intent().is_none_or(|(id, _)| id.sequence.0 != 200)).count() - 1
+}
+
+#[test]
+fn confirmation_passes_the_bulk_rows_of_its_own_writer() {
+    let create_confirmation = |check_count: i64, value_bytes: usize| {
+        let create_check =
+            |key: i64| Check::Row { table: "seats".into(), key: key.into(), condition: Condition::Absent };
+        let mutations = vec![put_seat(3, &format!("\"{}\"", "x".repeat(value_bytes)))];
+        let checks = (100..100 + check_count).map(create_check).collect();
+        Operation::Transaction(Transaction { checks, mutations, idempotency_key: None })
+    };
+    assert_eq!(count_bulk_rows_before(create_confirmation(0, 10_000)), 200);
+    for (check_count, value_bytes) in [(1, 10_000), (40, 1)] {
+        let row_count = count_bulk_rows_before(create_confirmation(check_count, value_bytes));
+        assert!(row_count < 100, "row_count is {row_count} for check_count {check_count}");
+    }
+}

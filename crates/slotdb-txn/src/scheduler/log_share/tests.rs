@@ -22,7 +22,7 @@ fn run_loads(loads: &[Load], latencies_ms: [u64; 2], bytes_per_ms: u64) -> (Vec<
     for time_ms in 0..20_000 {
         let (now, is_measured, mut batch_bytes) = (Instant((1000 + time_ms) * 1000), time_ms >= 10_000, 0);
         for (index, load) in loads.iter().enumerate() {
-            let class = CostClass { level: load.level, is_paced: load.level > 0, is_exclusive: false };
+            let class = CostClass { level: load.level, is_paced: load.level > 0, ..CostClass::BASE };
             while arrivals_ms[index] <= time_ms && share.get_allowed_time(now, class) <= now {
                 share.record_entries(now, class, load.entry_bytes);
                 batch_bytes += load.entry_bytes as u64;
