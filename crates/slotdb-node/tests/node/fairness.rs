@@ -55,7 +55,8 @@ async fn flooding_connection_that_knows_no_credit_is_refused_alone() {
 async fn refusal_names_its_limit_and_work_ends_at_its_timeout_or_with_its_connection() {
     let emulator = start_emulator();
     let mut options = create_options(&emulator);
-    options.tuning.max_pending_intents = 20;
+    // The last one is for an urgent write.
+    options.tuning.max_pending_intents = 21;
     let nodes = [start_node(options).await.unwrap()];
     connect_client(&nodes).await.wait_until_folded().await.unwrap();
     emulator.add_fault(Fault::new(FaultKind::InternalError)).unwrap();
@@ -69,7 +70,7 @@ async fn refusal_names_its_limit_and_work_ends_at_its_timeout_or_with_its_connec
     connection.writer.flush().await.unwrap();
     let error = loop {
         match read_result(&mut connection).await {
-            ClientResponse::CreditLimit(_) => {}
+            ClientResponse::CreditLimit(_) | ClientResponse::CreditLimits(_) => {}
             ClientResponse::SubmitFailed { error, .. } => break error,
             response => panic!("expected a refusal, got {response:?}"),
         }

@@ -210,7 +210,7 @@ impl Credits {
     /// The urgent flows together may have as much as the bulk ones, so they are limited only if they are most of the load.
     pub(super) fn compute_limits(&self) -> CreditLimits {
         let (usage, min_cost) = (&self.usage, MIN_CLUSTER_COST / self.node_count);
-        let free_count = usage.get_free_count(false);
+        let free_count = usage.get_max_count(false).saturating_sub(usage.pending_count);
         let free_cost = usage.get_free_bytes(MAX_RANK).min(free_count.saturating_mul(WRITE_OVERHEAD_COST));
         let bulk = self.leader_limit.min(free_cost).max(min_cost / usage.base_class.flow_count.max(1)).max(1);
         let urgent = bulk.max(usage.bulk.cost.max(min_cost) / usage.urgent.flow_count.max(1)).min(MAX_CREDIT_LIMIT);
@@ -224,8 +224,8 @@ impl NodeUsage {
     pub fn find_exceeded_limit(&self, charge: WriteCharge, state_bytes: usize) -> Option<WriteLimit> {
         let rank = usize::from(!charge.is_urgent) + usize::from(!charge.is_base_class());
         let max_state_bytes = self.max_state_bytes - self.max_state_bytes / 8 * rank;
-        if self.get_free_count(charge.is_urgent) == 0 {
-            Some(WriteLimit::PendingCount(self.max_pending_count as u64))
+        if self.pending_count >= self.get_max_count(charge.is_urgent) {
+            Some(WriteLimit::PendingCount(self.get_max_count(charge.is_urgent) as u64))
         } else if charge.byte_count as usize > self.get_free_bytes(rank) / 2 && self.pending_bytes > 0 {
             Some(WriteLimit::PendingBytes(self.max_pending_bytes as u64))
         } else {
@@ -233,9 +233,8 @@ impl NodeUsage {
         }
     }
 
-    fn get_free_count(&self, is_urgent: bool) -> usize {
-        let reserved_count = if is_urgent { 0 } else { self.max_pending_count / 16 };
-        self.max_pending_count.saturating_sub(self.pending_count + reserved_count)
+    fn get_max_count(&self, is_urgent: bool) -> usize {
+        self.max_pending_count - if is_urgent { 0 } else { self.max_pending_count / 16 }
     }
 
     fn get_free_bytes(&self, rank: usize) -> usize {
