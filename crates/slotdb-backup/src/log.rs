@@ -37,7 +37,7 @@ pub async fn scan_log<E: From<StorageError>>(
         while let Some(batch) = scanner.read_batch().await? {
             batch
                 .batch
-                .iter_entries()
+                .iter_inline_entries()
                 .flat_map(|(_, entry)| entry.effects)
                 .for_each(|effect| catalog.apply_effect(&effect));
         }
@@ -48,7 +48,9 @@ pub async fn scan_log<E: From<StorageError>>(
     .await?;
     let mut remaining_count = limit;
     while let Some(batch) = next_batch {
-        for (position, entry) in batch.batch.iter_entries().take(remaining_count.try_into().unwrap_or(usize::MAX)) {
+        for (position, entry) in
+            batch.batch.iter_inline_entries().take(remaining_count.try_into().unwrap_or(usize::MAX))
+        {
             entry.effects.iter().for_each(|effect| catalog.apply_effect(effect));
             on_entry(LogEntry { position, entry: &entry, batch: &batch, catalog: &catalog })?;
             remaining_count -= 1;

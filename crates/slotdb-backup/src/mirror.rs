@@ -98,7 +98,7 @@ pub async fn read_mirror_setting(client: &ObjectClient) -> Result<Option<MirrorS
     while let Some(committed) = scanner.read_batch().await? {
         committed
             .batch
-            .iter_entries()
+            .iter_inline_entries()
             .flat_map(|(_, entry)| entry.effects)
             .for_each(|effect| catalog.apply_effect(&effect));
     }

@@ -31,7 +31,7 @@ pub(super) async fn check_restore_time(
     while scanner.get_head().time <= time || !is_final(&catalog) {
         match scanner.read_batch().await {
             Ok(Some(committed)) => {
-                let effects = committed.batch.iter_entries().flat_map(|(_, entry)| entry.effects);
+                let effects = committed.batch.iter_inline_entries().flat_map(|(_, entry)| entry.effects);
                 effects.for_each(|effect| catalog.apply_effect(&effect));
             }
             Err(error) if scanner.get_head().time <= time || matches!(error, StorageError::Unavailable(_)) => {

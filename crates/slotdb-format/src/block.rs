@@ -4,6 +4,7 @@
 //! [`Row`](crate::model::Row), so a scan copies them into a response without decoding them.
 //!
 //! A table's block may hold a [`SeparatedRecord`] in place of a row. Only a read of headers is given such a block.
+//! The same holds for a layer's block with a [`ReferencedRecord`].
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,14 +16,23 @@ use crate::codec::{BorrowedBytes, DecodeError, append_value, take_value};
 use crate::ids::{KeyspaceId, Position};
 use crate::key_prefix::KeyPrefix;
 use crate::model::{Key, KeyRange, Row, Value};
-use crate::stored_value::StoredValue;
+use crate::segment::ValueReference;
+use crate::stored_value::{EffectValue, LoggedValue, StoredValue};
 use crate::time::Timestamp;
 
 /// A value with the position of the entry that wrote it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
+pub struct Record<V = Value> {
     pub version: Position,
-    pub value: StoredValue,
+    pub value: StoredValue<V>,
+}
+
+/// A live record of a memory layer whose value is in a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReferencedRecord {
+    pub version: Position,
+    pub expires_at: Option<Timestamp>,
+    pub reference: ValueReference,
 }
 
 /// What a record says apart from its value.
@@ -46,7 +56,7 @@ pub struct SeparatedRecord {
 }
 
 /// A part of an object.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Extent {
     pub offset: u64,
     pub length: u64,
@@ -56,6 +66,8 @@ pub struct Extent {
 
 /// Precedes a [`SeparatedRecord`]. The lower tags are the variants of [`RecordRef`].
 const SEPARATED_TAG: u8 = 4;
+/// Precedes a [`ReferencedRecord`]. No stored block has it.
+const REFERENCED_TAG: u8 = 5;
 
 impl Extent {
     pub fn get_range(&self) -> Range<u64> {
@@ -85,9 +97,37 @@ impl SeparatedRecord {
     }
 }
 
-impl Record {
+impl ReferencedRecord {
     pub fn get_header(&self) -> RecordHeader {
-        RecordRef::new(self.version, Some(&self.value)).get_header().expect("a record is no removal")
+        let Self { version, expires_at, reference } = *self;
+        RecordHeader { version, expires_at, value_bytes: Some(reference.get_byte_count()) }
+    }
+
+    pub fn with_value(self, value: Value) -> Record {
+        Record { version: self.version, value: StoredValue::Live { value, expires_at: self.expires_at } }
+    }
+}
+
+impl<V: EffectValue> Record<V> {
+    pub fn get_header(&self) -> RecordHeader {
+        let value_bytes = matches!(self.value, StoredValue::Live { .. }).then(|| self.value.get_value_bytes());
+        RecordHeader { version: self.version, expires_at: self.value.get_expiry(), value_bytes }
+    }
+}
+
+impl Record<LoggedValue> {
+    #[inline]
+    pub fn into_inline(self) -> Result<Record, ReferencedRecord> {
+        let (version, expires_at) = (self.version, self.value.get_expiry());
+        let value =
+            self.value.into_inline().map_err(|reference| ReferencedRecord { version, expires_at, reference })?;
+        Ok(Record { version, value })
+    }
+}
+
+impl Record {
+    pub fn into_logged(self) -> Record<LoggedValue> {
+        Record { version: self.version, value: self.value.into_logged() }
     }
 
     /// The row that a read at log time `time` sees.
@@ -125,6 +165,7 @@ pub struct RowBlock {
     /// Each keyspace and the index after its last entry, in ascending order.
     keyspaces: Box<[(KeyspaceId, usize)]>,
     has_separated_records: bool,
+    has_referenced_records: bool,
 }
 
 /// Lets a scan order and filter entries without reading their bytes.
@@ -149,6 +190,7 @@ pub struct RowBlockBuilder {
     bytes: Vec<u8>,
     entries: Vec<Entry>,
     keyspaces: Vec<(KeyspaceId, usize)>,
+    has_referenced_records: bool,
 }
 
 impl RowBlock {
@@ -178,7 +220,7 @@ impl RowBlock {
             entries.push(Entry::new(key, visible_until, offset));
         }
         let keyspaces = [(keyspace, entries.len())].into();
-        Ok(Self { bytes, entries: entries.into(), keyspaces, has_separated_records })
+        Ok(Self { bytes, entries: entries.into(), keyspaces, has_separated_records, has_referenced_records: false })
     }
 
     pub fn has_separated_records(&self) -> bool {
@@ -244,12 +286,12 @@ impl RowBlock {
         &self.bytes[self.entries[index].offset as usize..end]
     }
 
-    /// The value shares the block's buffer. `None` if the entry removes its key. Panics if the record is separated.
+    /// The value shares the block's buffer. `None` if the entry removes its key. Panics if the record is separated or referenced.
     pub fn get_record(&self, index: usize) -> Option<Record> {
         self.get_record_ref(index).to_record(&self.bytes)
     }
 
-    /// Panics if the record is separated.
+    /// Panics if the record is separated or referenced.
     #[inline]
     pub fn get_record_ref(&self, index: usize) -> RecordRef<'_> {
         postcard::from_bytes(self.get_encoded_record(index)).expect("the entry is valid and holds its value")
@@ -261,8 +303,15 @@ impl RowBlock {
             Some(SeparatedRecord { version, expires_at, value_bytes, .. }) => {
                 Some(RecordHeader { version, expires_at, value_bytes: Some(value_bytes) })
             }
+            None if let Some(record) = self.get_referenced_record(index) => Some(record.get_header()),
             None => self.get_record_ref(index).get_header(),
         }
+    }
+
+    #[inline]
+    pub fn get_referenced_record(&self, index: usize) -> Option<ReferencedRecord> {
+        let encoded = self.has_referenced_records.then(|| self.get_encoded_record(index))?;
+        Some(postcard::from_bytes(encoded.strip_prefix(&[REFERENCED_TAG])?).expect("the entry is valid"))
     }
 
     pub fn get_separated_record(&self, index: usize) -> Option<SeparatedRecord> {
@@ -321,12 +370,27 @@ impl RowBlockBuilder {
     pub fn with_capacity(entry_count: usize, payload_bytes: usize) -> Self {
         const TYPICAL_FRAMING_BYTES: usize = 16;
         let bytes = Vec::with_capacity(payload_bytes + entry_count * TYPICAL_FRAMING_BYTES);
-        Self { bytes, entries: Vec::with_capacity(entry_count), keyspaces: Vec::with_capacity(1) }
+        Self {
+            bytes,
+            entries: Vec::with_capacity(entry_count),
+            keyspaces: Vec::with_capacity(1),
+            has_referenced_records: false,
+        }
     }
 
     /// Entries are appended in ascending order of keyspace and key.
     pub fn append_entry(&mut self, keyspace: KeyspaceId, key: &[u8], record: RecordRef<'_>) {
-        self.entries.push(Entry::new(key, record.get_visible_until(), self.bytes.len()));
+        self.append_encoded(keyspace, key, record.get_visible_until(), record);
+    }
+
+    pub fn append_referenced_entry(&mut self, keyspace: KeyspaceId, key: &[u8], record: &ReferencedRecord) {
+        self.has_referenced_records = true;
+        self.append_encoded(keyspace, key, record.expires_at.unwrap_or(Timestamp::MAX), (REFERENCED_TAG, record));
+    }
+
+    #[inline]
+    fn append_encoded(&mut self, keyspace: KeyspaceId, key: &[u8], visible_until: Timestamp, record: impl Serialize) {
+        self.entries.push(Entry::new(key, visible_until, self.bytes.len()));
         self.bytes = append_value(&(BorrowedBytes(key), record), std::mem::take(&mut self.bytes));
         self.keyspaces.pop_if(|(last, _)| *last == keyspace);
         self.keyspaces.push((keyspace, self.entries.len()));
@@ -339,6 +403,7 @@ impl RowBlockBuilder {
             entries: self.entries.into(),
             keyspaces: self.keyspaces.into(),
             has_separated_records: false,
+            has_referenced_records: self.has_referenced_records,
         }
     }
 }

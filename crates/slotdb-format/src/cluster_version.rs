@@ -65,7 +65,7 @@ impl ClusterVersion {
         let index = entries.get_effect_locations().iter().enumerate().rposition(|(index, location)| {
             location.keyspace == CATALOG_KEYSPACE && entries.get_effect_key(index) == CLUSTER_VERSION_KEY
         })?;
-        let Some(StoredValue::Live { value, .. }) = entries.get_effect(index).to_value(None) else {
+        let Some(StoredValue::Live { value, .. }) = entries.get_effect(index).to_inline_effect().value else {
             return None;
         };
         decode_value(value.as_bytes()).ok()

@@ -37,6 +37,7 @@ pub enum ObjectKind {
     Archive = 8,
     DirectPath = 9,
     TimeLags = 10,
+    Segment = 11,
     Witness = 14,
 }
 

@@ -96,6 +96,11 @@ define_random_id! {
     DatabaseId
 }
 
+impl KeyspaceId {
+    /// Lower keyspaces are reserved.
+    pub const FIRST_USER: Self = Self(16);
+}
+
 /// One leader's run of slots. Epochs that took effect are ordered by `claim_slot`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EpochId {

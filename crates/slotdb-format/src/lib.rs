@@ -16,6 +16,8 @@ pub mod limits;
 pub mod log;
 pub mod model;
 pub mod planted_bugs;
+pub mod section;
+pub mod segment;
 pub mod store;
 pub mod stored;
 mod stored_value;

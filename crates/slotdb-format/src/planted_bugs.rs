@@ -64,6 +64,20 @@ pub enum PlantedBug {
     IgnorePreparedTime,
     /// A stored direct insert enters whichever table has its name.
     IgnoreTableId,
+    /// The sequencer appends an entry whose segment has expired.
+    IgnoreSegmentExpiry,
+    /// A change of a row's expiry logs the reference of the earlier entry again.
+    CopyReference,
+    /// A stored conflict lacks the value that its insert has in a segment.
+    ReferenceInConflict,
+    /// An insert whose value is in a segment differs from every row.
+    CompareReferences,
+    /// A row whose value is in a segment has no entry in an index that its node did not know.
+    TrustStaleIndexKeys,
+    /// A value that the snapshot's checkpoint has is read from its segment.
+    IgnoreOwnCheckpoint,
+    /// A get returns no row if the segment of its value is missing.
+    TreatMissAsAbsent,
     /// A background step appends what its job prepared, although the row has been written since.
     IgnoreLaterWrites,
     /// The index of a pool misses the uncommitted writes that precede its first scan.

@@ -368,7 +368,7 @@ async fn resolve_point<B: HistoryBucket>(
 pub(crate) fn apply_catalog_effects(catalog: &mut Arc<Catalog>, batch: &Batch) {
     for (effect_index, location) in batch.entries.get_effect_locations().iter().enumerate() {
         if location.keyspace == CATALOG {
-            Arc::make_mut(catalog).apply_effect(&batch.entries.get_effect(effect_index).to_effect());
+            Arc::make_mut(catalog).apply_effect(&batch.entries.get_effect(effect_index).to_inline_effect());
         }
     }
 }

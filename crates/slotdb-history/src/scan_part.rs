@@ -131,7 +131,7 @@ impl Progress {
                 && scan.as_ref().is_none_or(|scan| scan.range.contains_encoded(key))
             {
                 let position = batch.first_position + u64::from(location.entry_index);
-                let write = (position, batch.entries.get_effect(effect_index).to_effect());
+                let write = (position, batch.entries.get_effect(effect_index).to_inline_effect());
                 self.byte_count += count_bytes(&write);
                 self.byte_count -= self.writes.insert(write.1.key.clone(), write).as_ref().map_or(0, count_bytes);
             }

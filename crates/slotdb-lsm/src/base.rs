@@ -108,6 +108,11 @@ pub trait BaseReader: Send + Sync {
         std::future::ready(Ok(keys.len().min(max_block_count))).boxed()
     }
 
+    /// What a [`Scanner`](crate::Scanner) over this reader gives its visitor.
+    fn get_read_depth(&self) -> ReadDepth {
+        ReadDepth::Values
+    }
+
     /// The number of sorted runs. Run 0 is the newest, and its entries hide those of later runs.
     fn get_run_count(&self) -> usize;
 
@@ -158,6 +163,10 @@ impl BaseReader for HeaderReader<'_> {
 
     fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
         self.0.get(key)
+    }
+
+    fn get_read_depth(&self) -> ReadDepth {
+        ReadDepth::Headers
     }
 
     fn get_run_count(&self) -> usize {

@@ -10,6 +10,7 @@ mod prefetch;
 mod range_tombstones;
 mod run;
 mod scanner;
+pub mod segments;
 pub mod table;
 mod yielding;
 

@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 use slotdb_format::block::Record;
+use slotdb_format::log::LoggedValue;
 use slotdb_format::model::KeyRange;
 
 use super::{ScanPage, ScanRequest};
@@ -12,14 +13,14 @@ use super::{ScanPage, ScanRequest};
 #[derive(Debug, Default)]
 pub struct Run {
     /// In ascending key order. `None` is a deletion, which hides the key in older sources.
-    pub records: Vec<(Bytes, Option<Record>)>,
+    pub records: Vec<(Bytes, Option<Record<LoggedValue>>)>,
     /// The run says nothing about keys past this one. `None` if it covers the whole range.
     pub last_key: Option<Bytes>,
 }
 
 impl Run {
     /// The first `limit` of `records`. `limit` is at least 1.
-    pub fn collect(mut records: impl Iterator<Item = (Bytes, Option<Record>)>, limit: usize) -> Self {
+    pub fn collect(mut records: impl Iterator<Item = (Bytes, Option<Record<LoggedValue>>)>, limit: usize) -> Self {
         let first_records: Vec<_> = records.by_ref().take(limit).collect();
         let last_key = records.next().and(first_records.last()).map(|(key, _)| key.clone());
         Self { records: first_records, last_key }
@@ -69,7 +70,7 @@ impl Run {
     }
 
     /// The records that are not deletions.
-    pub fn into_present_records(self) -> impl Iterator<Item = (Bytes, Record)> {
+    pub fn into_present_records(self) -> impl Iterator<Item = (Bytes, Record<LoggedValue>)> {
         self.records.into_iter().filter_map(|(key, record)| Some((key, record?)))
     }
 }
@@ -79,7 +80,7 @@ impl From<ScanPage> for Run {
         let get_last_key = || page.records.last().expect("an incomplete page has a record").0.clone();
         Self {
             last_key: (!page.is_complete).then(get_last_key),
-            records: page.records.into_iter().map(|(key, record)| (key, Some(record))).collect(),
+            records: page.records.into_iter().map(|(key, record)| (key, Some(record.into_logged()))).collect(),
         }
     }
 }

@@ -2,8 +2,12 @@
 //!
 //! A cursor holds one block at a time, so locks, reference counts and allocations are paid for each
 //! block, not for each row. The next block of a source is read only if the scan reaches it.
+//!
+//! At a row whose value is in a segment, a second merge of headers finds the rows that the scan will reach next. So
+//! one request reads their values, and none is read for a row that is hidden or beyond the page.
 
 use std::cmp::{Ordering, Reverse};
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -13,16 +17,23 @@ use slotdb_format::block::{BlockSlice, RowBlock};
 use slotdb_format::ids::Position;
 use slotdb_format::key_prefix::KeyPrefix;
 use slotdb_format::limits::MAX_PAGE_BYTES;
+use slotdb_format::log::StateKey;
 use slotdb_format::model::KeyRange;
 
 use super::layer::{Layer, Unsorted};
 use super::run::{get_remaining_range, get_successor};
-use super::{BaseReader, LoadError, ScanPage, ScanRequest, yield_once};
+use super::segments::{ValueRequest, ValueSource};
+use super::{BaseReader, HeaderReader, LoadError, ScanPage, ScanRequest, yield_once};
+use crate::base::{ReadDepth, ReadPriority};
 
 /// A source is read sequentially once the scan has crossed this many of its blocks.
 const SEQUENTIAL_BLOCK_COUNT: usize = 4;
 /// A scan yields to its executor each time it has crossed blocks of this total size.
 const YIELD_INTERVAL_BYTES: usize = 128 << 10;
+/// One lookahead reads the referenced values of the scan's limit of rows, and each later one of twice as many, up to this.
+const MAX_LOOKAHEAD_ROWS: usize = 16_384;
+/// A lookahead of at most this many values waits behind no large read.
+const MAX_INTERACTIVE_VALUES: usize = 16;
 
 pub struct Scanner<'a> {
     /// Newest first. These are the first sources, and the runs of `reader` follow.
@@ -37,6 +48,18 @@ pub struct Scanner<'a> {
     bytes_since_yield: usize,
     /// How much more of its sources' blocks the scan may cross.
     remaining_bytes: usize,
+    value_source: Option<&'a ValueSource>,
+    /// The next referenced rows in scan order, each as a block of one entry with its value.
+    inlined_rows: VecDeque<RowBlock>,
+    lookahead_count: u32,
+}
+
+/// Why a merge has stopped before the end of its blocks.
+enum Interruption {
+    /// The visitor or the byte limit has ended it at this key.
+    Finished(Bytes),
+    /// The first cursor is at a referenced row whose value has not been read.
+    NeedsValues,
 }
 
 struct Seek {
@@ -80,7 +103,24 @@ impl<'a> Scanner<'a> {
         let create_seek = |source_index| Seek { source_index, crossed_block_count: 0, request: request.clone() };
         let seeks = (0..source_count).map(create_seek).collect();
         let cursors = Vec::with_capacity(source_count);
-        Self { layers, position, reader, request, cursors, seeks, bytes_since_yield: 0, remaining_bytes: usize::MAX }
+        Self {
+            layers,
+            position,
+            reader,
+            request,
+            cursors,
+            seeks,
+            bytes_since_yield: 0,
+            remaining_bytes: usize::MAX,
+            value_source: None,
+            inlined_rows: VecDeque::new(),
+            lookahead_count: 0,
+        }
+    }
+
+    /// Without it, a scan of values fails at a row whose value is in a segment.
+    pub fn with_value_source(self, value_source: &'a ValueSource) -> Self {
+        Self { value_source: Some(value_source), ..self }
     }
 
     /// Makes every visit break once the scan has crossed blocks of `byte_limit`, hidden entries included.
@@ -113,11 +153,53 @@ impl<'a> Scanner<'a> {
     ) -> Result<Option<Bytes>, LoadError> {
         while !self.is_finished() {
             self.read_blocks().await?;
-            if let ControlFlow::Break(last_key) = self.merge_blocks(&mut visit) {
-                return Ok((!self.is_finished()).then_some(last_key));
+            match self.merge_blocks(&mut visit).break_value() {
+                Some(Interruption::Finished(last_key)) => return Ok((!self.is_finished()).then_some(last_key)),
+                Some(Interruption::NeedsValues) => Box::pin(self.read_next_values()).await?,
+                None => {}
             }
         }
         Ok(None)
+    }
+
+    /// Fills `inlined_rows`, from the row of the first cursor on.
+    async fn read_next_values(&mut self) -> Result<(), LoadError> {
+        let source =
+            self.value_source.ok_or_else(|| LoadError("a scan cannot read a value in a segment".to_owned()))?;
+        let (mut request, first_key) = (self.request.clone(), self.cursors[0].get_key());
+        match request.is_reverse {
+            true => request.range.end = get_successor(first_key),
+            false => request.range.start = Bytes::copy_from_slice(first_key),
+        }
+        let max_row_count =
+            request.limit.saturating_mul(2usize.saturating_pow(self.lookahead_count)).min(MAX_LOOKAHEAD_ROWS);
+        self.lookahead_count += 1;
+        let (mut rows, mut row_count, mut value_bytes) = (Vec::new(), 0, 0);
+        let mut visit = |block: &RowBlock, index| {
+            if let Some(byte_count) = block.get_header(index).and_then(|header| header.value_bytes) {
+                (row_count, value_bytes) = (row_count + 1, value_bytes + byte_count);
+            }
+            rows.extend(block.get_referenced_record(index).map(|record| (block.share_key(index), record)));
+            break_if(row_count >= max_row_count || value_bytes > MAX_PAGE_BYTES)
+        };
+        let reader = HeaderReader(self.reader);
+        let mut lookahead = Scanner::new(self.layers, self.position, &reader, &request).with_byte_limit(MAX_PAGE_BYTES);
+        while !lookahead.is_finished() {
+            lookahead.read_blocks().await?;
+            if lookahead.merge_blocks(&mut visit).is_break() {
+                break;
+            }
+        }
+        let keyspace = request.keyspace;
+        let requests = Vec::from_iter(
+            rows.iter().map(|(key, record)| ValueRequest::for_row(&StateKey { keyspace, key: key.clone() }, record)),
+        );
+        let priority = if rows.len() > MAX_INTERACTIVE_VALUES { ReadPriority::Bulk } else { ReadPriority::Interactive };
+        for ((key, record), value) in rows.into_iter().zip(source.read_values(&requests, priority).await?) {
+            self.inlined_rows
+                .push_back(RowBlock::from_records(keyspace, [(&key, &record.with_value(value))].into_iter()));
+        }
+        Ok(())
     }
 
     /// Ends a scan that has covered its range up to `last_key`, or all of it. Returns the remainder.
@@ -172,12 +254,32 @@ impl<'a> Scanner<'a> {
     }
 
     /// Continues when a source needs its next block, or when all have ended.
-    fn merge_blocks(&mut self, visit: &mut impl FnMut(&RowBlock, usize) -> ControlFlow<()>) -> ControlFlow<Bytes> {
+    fn merge_blocks(
+        &mut self,
+        visit: &mut impl FnMut(&RowBlock, usize) -> ControlFlow<()>,
+    ) -> ControlFlow<Interruption> {
         while self.seeks.is_empty()
             && let [first, others @ ..] = &self.cursors[..]
         {
-            let is_last = visit(&first.slice.block, first.index).is_break() || self.has_reached_byte_limit();
-            let flow = break_if(is_last).map_break(|()| Bytes::copy_from_slice(first.get_key()));
+            let (block, inlined);
+            let index = if first.slice.block.get_referenced_record(first.index).is_some()
+                && self.reader.get_read_depth() == ReadDepth::Values
+            {
+                let Some(row) = self.inlined_rows.pop_front() else {
+                    return ControlFlow::Break(Interruption::NeedsValues);
+                };
+                assert_eq!(row.get_key(0), first.get_key(), "a lookahead finds the rows that its scan visits");
+                self.remaining_bytes = self.remaining_bytes.saturating_sub(row.get_memory_bytes());
+                inlined = row;
+                block = &inlined;
+                0
+            } else {
+                block = &*first.slice.block;
+                first.index
+            };
+            let is_last = visit(block, index).is_break() || self.has_reached_byte_limit();
+            let flow =
+                break_if(is_last).map_break(|()| Interruption::Finished(Bytes::copy_from_slice(first.get_key())));
             let hidden_count = others.iter().take_while(|other| first.compare_key(other).is_eq()).count();
             (0..hidden_count + 1).rev().for_each(|index| self.advance_cursor(index));
             flow?;

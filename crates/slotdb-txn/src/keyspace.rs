@@ -30,7 +30,7 @@ pub const RANGE_TOMBSTONES: KeyspaceId = KeyspaceId(6);
 /// The request of the last purge that keys be hashed, and the progress of that pass.
 pub const KEY_HASHING: KeyspaceId = KeyspaceId(7);
 /// Lower keyspaces are reserved.
-pub const FIRST_USER_KEYSPACE: KeyspaceId = KeyspaceId(16);
+pub const FIRST_USER_KEYSPACE: KeyspaceId = KeyspaceId::FIRST_USER;
 
 /// A value of [`IDEMPOTENCY_KEYS`]. The record's version is the position of the verdict.
 #[derive(Serialize, Deserialize)]

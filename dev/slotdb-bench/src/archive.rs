@@ -73,7 +73,7 @@ impl ArchivedBatch {
             let (origin, mut effects) = (entry.get_origin(), Vec::new());
             for effect in entry.iter_effects() {
                 if effect.keyspace == CATALOG {
-                    catalog_effects.push(effect.to_effect());
+                    catalog_effects.push(effect.to_inline_effect());
                 } else if effect.keyspace >= FIRST_USER_KEYSPACE {
                     effects.push(reduce_effect(&effect, position));
                 }
@@ -109,7 +109,7 @@ impl<'a> ArchivedEntry<'a> {
 }
 
 fn reduce_effect<'a>(effect: &EffectRef<'a>, position: Position) -> ArchivedEffect<'a> {
-    let content = match effect.to_record_ref(position) {
+    let content = match effect.to_record_ref(position).expect("a batch of the history is inlined") {
         RecordRef::Json { value, expires_at, .. } => Some((ValueDigest::new(value.0, true), expires_at)),
         RecordRef::Bytes { value, expires_at, .. } => Some((ValueDigest::new(value.0, false), expires_at)),
         RecordRef::Tombstone { .. } | RecordRef::Removed => None,

@@ -22,6 +22,7 @@ use slotdb_format::log::{LogHead, Slot};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::{Instant, Now};
 use slotdb_log::{LogError, ReaderEvent, WriterEvent};
+use slotdb_lsm::segments::SegmentReader;
 use slotdb_txn::Checkpoint;
 
 use crate::clock::LogClock;
@@ -116,6 +117,11 @@ impl Node {
         node.update_older_format();
         node.update_mirroring(now.instant);
         node
+    }
+
+    /// The driver calls this before the first input. Until then, reading a value that the log holds by reference fails.
+    pub fn set_segment_reader(&mut self, segments: Arc<dyn SegmentReader>) {
+        self.replica.state.set_segment_reader(segments);
     }
 
     /// Makes a missing slot below `slot_number` stop the node before it answers anything. The
@@ -251,6 +257,9 @@ impl Node {
         self.raise_version_if_due(instant);
         self.run_role(now)?;
         self.reads.run_due_work((instant, &self.clock), &self.replica, &mut self.effects);
+        if std::mem::take(&mut self.reads.needs_checkpoint) {
+            self.replica.handle_failed_load(instant, &mut self.effects);
+        }
         if std::mem::take(&mut self.reads.needs_time_lags) {
             self.request_time_lags(instant);
         }

@@ -65,7 +65,9 @@ impl Node {
         let is_full = self.replica.is_memory_above(limit_bytes);
         let is_log_stalled = matches!(&self.role, Role::Leader(leader)
             if leader.get_log_stall(now) >= get_max_log_stall(&self.timeouts));
-        let needs_new_checkpoint = is_full || self.replica.state.get_checkpoint().reader.has_missing_table();
+        let needs_new_checkpoint = is_full
+            || self.replica.state.get_checkpoint().reader.has_missing_table()
+            || self.replica.state.has_missing_segment();
         let is_open_blocked = needs_new_checkpoint && self.task_failures.is_open_failing(now);
         let is_lost = self.access_watch.is_store_lost() || is_log_stalled || is_open_blocked;
         match (std::mem::replace(&mut self.is_store_lost, is_lost), is_lost) {

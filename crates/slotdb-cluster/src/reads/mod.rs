@@ -73,6 +73,8 @@ pub(super) struct Reads {
     advance_requested_at: Instant,
     /// A read as of a time waits for the object `time-lags`.
     pub needs_time_lags: bool,
+    /// A read waits for a checkpoint that has the values of a collected segment.
+    pub needs_checkpoint: bool,
 }
 
 impl Reads {
@@ -117,7 +119,22 @@ impl Reads {
         // The estimate may have been corrected since the read arrived.
         read.received_log_time = log_time.add_offset_ms(-(wait.as_millis() as i64));
         let may_wait = wait < get_max_wait(&read);
-        match plan_read((now, clock), &read, may_wait, replica) {
+        let checkpoint_position = replica.state.get_checkpoint().cursor.head.position;
+        let plan = match (plan_read((now, clock), &read, may_wait, replica), read.missed_position) {
+            (Plan::Execute(_), Some(position)) if position >= checkpoint_position => {
+                self.needs_checkpoint = true;
+                Plan::Wait(
+                    "a segment with one of the values is missing, and it has found no checkpoint with that value",
+                )
+            }
+            (Plan::Execute(_), Some(_))
+                if read.request.query.get_watch_position().is_some_and(|after| after < checkpoint_position) =>
+            {
+                Plan::ReadHistory
+            }
+            (plan, _) => plan,
+        };
+        match plan {
             Plan::Reject(error) => effects.respond(read.connection_id, read.to_response(Err(error.into()))),
             Plan::Wait(_) if self.waiting.len() >= MAX_WAITING_READS => {
                 effects.counters.refusal_count += 1;

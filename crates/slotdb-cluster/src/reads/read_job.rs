@@ -4,10 +4,11 @@ use std::any::Any;
 use std::sync::Arc;
 use std::time::Duration;
 
-use slotdb_format::ids::{ConnectionId, RequestId};
+use slotdb_format::ids::{ConnectionId, Position, RequestId};
 use slotdb_format::log::{Batch, LogHead};
 use slotdb_format::model::{Consistency, Query, QueryResult, ReadRequest, ReadResponse, WrittenHead};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::segment::SegmentError;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::{ClientResponse, EncodedPage, EncodedResponse, Refusal, RequestError};
 use slotdb_txn::{Snapshot, WrittenKeys};
@@ -35,6 +36,8 @@ pub struct ReadRetry {
     pub(crate) skipped_keys: Option<Arc<WrittenKeys>>,
     /// From the barrier of a `Query::WrittenHeads`.
     pub(crate) written_heads: Vec<WrittenHead>,
+    /// The read has missed a segment. It waits for a checkpoint after this position, which has the value.
+    pub(crate) missed_position: Option<Position>,
     /// The driver's permits for the next [`ReadJob`] of this read. They are dropped if the read must wait.
     pub permits: Option<Box<dyn Any + Send>>,
 }
@@ -64,6 +67,7 @@ impl ReadRetry {
             skipped_head: None,
             skipped_keys: None,
             written_heads: Vec::new(),
+            missed_position: None,
             permits: None,
         }
     }
@@ -142,7 +146,17 @@ impl ReadJob {
 
     /// Calls `reserve_bytes` with the total that the read is about to hold. If that returns `false`, the outcome is `Retry`.
     pub async fn execute_bounded(self, reserve_bytes: &mut (dyn FnMut(usize) -> bool + Send)) -> ReadOutcome {
-        let Self { mut read, snapshot, batches, may_wait } = self;
+        let Self { mut read, snapshot, mut batches, may_wait } = self;
+        if batches.iter().any(|batch| batch.entries.has_references())
+            && let Err(error) = Box::pin(snapshot.inline_watched_values(&read.request.query, &mut batches)).await
+        {
+            if let SegmentError::Missing(_) = error {
+                read.missed_position = read.request.query.get_watch_position();
+                return ReadOutcome::Retry(Box::new(read));
+            }
+            let response = EncodedResponse::new(read.request_id, Err(Refusal::Unavailable(error.to_string()).into()));
+            return ReadOutcome::Respond { connection_id: read.connection_id, response };
+        }
         let (mut covers_skipped_key, mut is_continued) = (false, false);
         let (request_id, unfolded) = (read.request_id, &read.request.unfolded);
         let encode_response =
@@ -196,6 +210,11 @@ impl ReadJob {
                 response
             }
             Err(RequestError::Refused(Refusal::Overloaded)) => return ReadOutcome::Retry(Box::new(read)),
+            Err(RequestError::Refused(Refusal::Unavailable(cause))) if snapshot.has_missing_segment() => {
+                tracing::debug!(cause, "a read waits for a newer checkpoint");
+                read.missed_position = Some(snapshot.get_checkpoint_position());
+                return ReadOutcome::Retry(Box::new(read));
+            }
             Err(error) => EncodedResponse::new(request_id, Err(error)),
         };
         ReadOutcome::Respond { connection_id: read.connection_id, response }

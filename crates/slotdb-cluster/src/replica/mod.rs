@@ -290,8 +290,9 @@ impl Replica {
             self.reader.reset(cursor);
             self.is_replaying = false;
             self.sealed_position = cursor.head.position;
-            let replaced =
-                (std::mem::replace(&mut self.state, State::new(checkpoint)), std::mem::take(&mut self.backlog));
+            let mut state = State::new(checkpoint);
+            state.set_segment_reader(self.state.get_segment_reader().clone());
+            let replaced = (std::mem::replace(&mut self.state, state), std::mem::take(&mut self.backlog));
             effects.push(Output::Release(Box::new(replaced)));
             return true;
         }

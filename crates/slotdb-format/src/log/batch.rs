@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Entries, Entry, EntryRef};
+use super::{Entries, Entry, EntryRef, LoggedValue};
 use crate::codec::{DecodeError, encode_value};
 use crate::ids::{EpochId, Position, SlotNumber};
 use crate::model::MutationResult;
@@ -67,8 +67,13 @@ impl Batch {
     }
 
     /// Copies every key and value, which suits tools and checkers. A node uses [`Self::iter_entry_refs`].
-    pub fn iter_entries(&self) -> impl Iterator<Item = (Position, Entry)> {
+    pub fn iter_entries(&self) -> impl Iterator<Item = (Position, Entry<LoggedValue>)> {
         self.iter_entry_refs().map(|(position, entry)| (position, entry.to_entry()))
+    }
+
+    /// As [`Self::iter_entries`], for an inlined batch, such as one of the history. Panics on a reference.
+    pub fn iter_inline_entries(&self) -> impl Iterator<Item = (Position, Entry)> {
+        self.iter_entries().map(|(position, entry)| (position, entry.into_inline().expect("the batch is inlined")))
     }
 
     pub fn iter_entry_refs(&self) -> impl Iterator<Item = (Position, EntryRef<'_>)> {

@@ -4,15 +4,17 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Effect, StateKey, StoredValue};
-use crate::block::{Record, RecordRef};
-use crate::codec::{BorrowedBytes, take_value};
+use super::{Effect, LoggedValue, StateKey, StoredValue};
+use crate::block::{Record, RecordHeader, RecordRef, ReferencedRecord};
+use crate::codec::{BorrowedBytes, decode_value, take_value};
 use crate::ids::{KeyspaceId, Position};
 use crate::model::Value;
+use crate::segment::ValueReference;
 use crate::time::Timestamp;
 
 /// Shorter keys and values are copied out of a batch, so that holding one does not retain the whole batch.
 const MIN_SHARED_BYTES: usize = 4096;
+const MAX_ENCODED_REFERENCE_BYTES: usize = 80;
 
 /// Equal on every machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +33,7 @@ pub struct EffectRef<'a> {
     pub keyspace: KeyspaceId,
     pub key: &'a [u8],
     #[serde(borrow)]
-    value: Option<StoredValueRef<'a>>,
+    pub(super) value: Option<StoredValueRef<'a>>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -48,6 +50,8 @@ pub(super) enum StoredValueRef<'a> {
 pub(super) enum ValueRef<'a> {
     Json(#[serde(serialize_with = "serialize_slice")] &'a [u8]),
     Bytes(#[serde(serialize_with = "serialize_slice")] &'a [u8]),
+    /// An encoded [`ValueReference`]. Its length precedes it, so that reading an effect does not decode it.
+    Reference(#[serde(serialize_with = "serialize_slice")] &'a [u8]),
 }
 
 fn serialize_slice<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -67,46 +71,80 @@ impl<'a> EffectRef<'a> {
         take_value(bytes).expect("a batch is validated when it is decoded").0
     }
 
-    /// Size of the key and the value, without framing.
+    /// Size of the key and of the value or its encoded reference, without framing.
     pub fn get_payload_bytes(&self) -> usize {
         match self.value {
-            Some(StoredValueRef::Live { value: ValueRef::Json(bytes) | ValueRef::Bytes(bytes), .. }) => {
-                self.key.len() + bytes.len()
-            }
+            Some(StoredValueRef::Live {
+                value: ValueRef::Json(bytes) | ValueRef::Bytes(bytes) | ValueRef::Reference(bytes),
+                ..
+            }) => self.key.len() + bytes.len(),
             Some(StoredValueRef::Tombstone) | None => self.key.len(),
         }
     }
 
+    #[inline]
+    pub fn get_reference(&self) -> Option<ValueReference> {
+        self.get_encoded_reference().map(decode_reference)
+    }
+
+    #[inline]
+    pub(super) fn get_encoded_reference(&self) -> Option<&'a [u8]> {
+        match self.value {
+            Some(StoredValueRef::Live { value: ValueRef::Reference(bytes), .. }) => Some(bytes),
+            _ => None,
+        }
+    }
+
+    /// `None` for a removal. `version` is the position of the effect's entry.
+    #[inline]
+    pub fn get_header(&self, version: Position) -> Option<RecordHeader> {
+        self.to_record_ref(version).map_or_else(|record| Some(record.get_header()), RecordRef::get_header)
+    }
+
     /// `version` is the position of the effect's entry.
     #[inline]
-    pub fn to_record_ref(&self, version: Position) -> RecordRef<'a> {
+    pub fn to_record_ref(&self, version: Position) -> Result<RecordRef<'a>, ReferencedRecord> {
         match self.value {
             Some(StoredValueRef::Live { value: ValueRef::Json(bytes), expires_at }) => {
-                RecordRef::Json { value: BorrowedBytes(bytes), version, expires_at }
+                Ok(RecordRef::Json { value: BorrowedBytes(bytes), version, expires_at })
             }
             Some(StoredValueRef::Live { value: ValueRef::Bytes(bytes), expires_at }) => {
-                RecordRef::Bytes { value: BorrowedBytes(bytes), version, expires_at }
+                Ok(RecordRef::Bytes { value: BorrowedBytes(bytes), version, expires_at })
             }
-            Some(StoredValueRef::Tombstone) => RecordRef::Tombstone { version },
-            None => RecordRef::Removed,
+            Some(StoredValueRef::Live { value: ValueRef::Reference(bytes), expires_at }) => {
+                Err(ReferencedRecord { version, expires_at, reference: decode_reference(bytes) })
+            }
+            Some(StoredValueRef::Tombstone) => Ok(RecordRef::Tombstone { version }),
+            None => Ok(RecordRef::Removed),
         }
     }
 
     /// `None` for a removal. `owner` is as in [`Self::to_value`].
-    pub fn to_record(&self, version: Position, owner: Option<&Bytes>) -> Option<Record> {
+    pub fn to_record(&self, version: Position, owner: Option<&Bytes>) -> Option<Record<LoggedValue>> {
         self.to_value(owner).map(|value| Record { version, value })
     }
 
+    /// As [`Self::to_record`], but a value of any size shares `owner`.
+    #[inline]
+    pub fn to_shared_record(&self, version: Position, owner: &Bytes) -> Option<Record<LoggedValue>> {
+        self.convert_value(|bytes| owner.slice_ref(bytes)).map(|value| Record { version, value })
+    }
+
     /// `None` for a removal. A large value shares `owner`, the buffer that `self` borrows from. Any other is copied.
-    pub fn to_value(&self, owner: Option<&Bytes>) -> Option<StoredValue> {
-        let to_bytes = |bytes: &[u8]| match owner {
+    pub fn to_value(&self, owner: Option<&Bytes>) -> Option<StoredValue<LoggedValue>> {
+        self.convert_value(|bytes| match owner {
             Some(owner) if bytes.len() >= MIN_SHARED_BYTES => owner.slice_ref(bytes),
             _ => Bytes::copy_from_slice(bytes),
-        };
+        })
+    }
+
+    #[inline]
+    fn convert_value(&self, to_bytes: impl FnOnce(&[u8]) -> Bytes) -> Option<StoredValue<LoggedValue>> {
         let StoredValueRef::Live { value, expires_at } = self.value? else { return Some(StoredValue::Tombstone) };
         let value = match value {
-            ValueRef::Json(bytes) => Value::Json(to_bytes(bytes)),
-            ValueRef::Bytes(bytes) => Value::Bytes(to_bytes(bytes)),
+            ValueRef::Json(bytes) => Value::Json(to_bytes(bytes)).into(),
+            ValueRef::Bytes(bytes) => Value::Bytes(to_bytes(bytes)).into(),
+            ValueRef::Reference(bytes) => LoggedValue::Reference(decode_reference(bytes).into()),
         };
         Some(StoredValue::Live { value, expires_at })
     }
@@ -116,7 +154,39 @@ impl<'a> EffectRef<'a> {
     }
 
     /// Copies the key and the value.
-    pub fn to_effect(&self) -> Effect {
+    pub fn to_effect(&self) -> Effect<LoggedValue> {
         Effect { key: self.to_state_key(), value: self.to_value(None) }
     }
+
+    /// As [`Self::to_effect`], for a reserved keyspace or an inlined batch. Panics on a reference.
+    pub fn to_inline_effect(&self) -> Effect {
+        self.to_effect().into_inline().expect("the effect is in a reserved keyspace or an inlined batch")
+    }
+}
+
+impl<'a> From<&'a Value> for ValueRef<'a> {
+    fn from(value: &'a Value) -> Self {
+        match value {
+            Value::Json(bytes) => Self::Json(bytes),
+            Value::Bytes(bytes) => Self::Bytes(bytes),
+        }
+    }
+}
+
+impl Serialize for LoggedValue {
+    #[inline]
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Inline(value) => value.serialize(serializer),
+            Self::Reference(reference) => {
+                let mut buffer = [0; MAX_ENCODED_REFERENCE_BYTES];
+                let bytes = postcard::to_slice(reference, &mut buffer).expect("the buffer holds any reference");
+                ValueRef::Reference(bytes).serialize(serializer)
+            }
+        }
+    }
+}
+
+fn decode_reference(bytes: &[u8]) -> ValueReference {
+    decode_value(bytes).expect("a batch is validated when it is decoded")
 }

@@ -9,9 +9,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::effect_ref::StoredValueRef;
-use super::{EffectRef, Entry, InsertRef, KeyHash, Origin, StoredOutcome};
-use crate::codec::{BorrowedBytes, DecodeError, append_value, encode_value, get_encoded_size, take_value};
+use super::{Effect, EffectRef, EffectValue, Entry, InsertRef, KeyHash, LoggedValue, Origin, StoredOutcome};
+use crate::codec::{
+    BorrowedBytes, DecodeError, append_value, decode_value, encode_value, get_encoded_size, take_value,
+};
 use crate::ids::{IntentId, KeyspaceId, Sequence};
+use crate::segment::ValueReference;
 
 /// The space that a builder leaves for the entry count: the longest varint of a `u32`.
 const MAX_COUNT_BYTES: usize = 5;
@@ -22,6 +25,7 @@ pub struct EntryBuffer<B> {
     bytes: B,
     entries: Vec<EntryLocation>,
     effects: Vec<EffectLocation>,
+    referenced_bytes: usize,
 }
 
 /// Immutable, and cheap to clone.
@@ -40,6 +44,7 @@ struct EntryLocation {
     kind: OriginKind,
     /// The index in `EntryBuffer::effects` after the entry's last effect.
     effects_end: u32,
+    referenced_bytes: u32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -81,6 +86,16 @@ impl<B: AsRef<[u8]>> EntryBuffer<B> {
     /// Encoded size of all entries; 0 if and only if there is none.
     pub fn get_byte_count(&self) -> usize {
         self.get_entry_bytes().len()
+    }
+
+    /// The size of the values that the entries hold by reference.
+    pub fn get_referenced_bytes(&self) -> usize {
+        self.referenced_bytes
+    }
+
+    /// No referenced value is empty.
+    pub fn has_references(&self) -> bool {
+        self.referenced_bytes > 0
     }
 
     #[inline]
@@ -137,13 +152,14 @@ impl EntriesBuilder {
             bytes: Vec::with_capacity(MAX_COUNT_BYTES + byte_count),
             entries: Vec::with_capacity(entry_count),
             effects: Vec::with_capacity(entry_count + entry_count / 2),
+            referenced_bytes: 0,
         }
     }
 
     /// Encodes `entry` and hashes its keys.
-    pub fn append(&mut self, entry: &Entry) {
+    pub fn append<V: EffectValue>(&mut self, entry: &Entry<V>) {
         let effects = entry.effects.iter().map(|effect| (effect.key.keyspace, &effect.key.key[..], &effect.value));
-        self.append_parts(entry.origin.as_ref(), effects);
+        self.append_parts(entry.origin.as_ref(), effects, entry.effects.iter().map(Effect::get_referenced_bytes).sum());
     }
 
     /// Encodes the entry of an insert that commits and only stores its row in `keyspace`.
@@ -151,14 +167,15 @@ impl EntriesBuilder {
         let InsertRef { intent_id, settled_below, key, value, .. } = insert;
         let origin = Origin { intent_id, settled_below, outcome: StoredOutcome::Committed, first_position: None };
         let value = Some(StoredValueRef::Live { value, expires_at: None });
-        self.append_parts(Some(&origin), [(keyspace, key, value)].into_iter());
+        self.append_parts(Some(&origin), [(keyspace, key, value)].into_iter(), 0);
     }
 
-    /// The value of each of `effects` encodes as an `Option<StoredValue>` does.
-    fn append_parts<'a>(
+    /// The value of each of `effects` encodes as an `Option<StoredValue<LoggedValue>>` does.
+    pub(super) fn append_parts<'a>(
         &mut self,
         origin: Option<&Origin>,
         effects: impl ExactSizeIterator<Item = (KeyspaceId, &'a [u8], impl serde::Serialize)>,
+        referenced_bytes: usize,
     ) {
         let (offset, entry_index) = (self.start_entry(), self.len() as u32);
         let mut bytes = append_value(&(origin, effects.len()), std::mem::take(&mut self.bytes));
@@ -168,7 +185,8 @@ impl EntriesBuilder {
             bytes = append_value(&(keyspace, BorrowedBytes(key), value), bytes);
         }
         self.bytes = bytes;
-        self.entries.push(EntryLocation::new(origin, offset, self.effects.len()));
+        self.referenced_bytes += referenced_bytes;
+        self.entries.push(EntryLocation::new(origin, offset, self.effects.len(), referenced_bytes as u32));
     }
 
     /// Copies the entries of `source` at `entry_indexes` with their hashes. Nothing is decoded.
@@ -186,7 +204,11 @@ impl EntriesBuilder {
             entry_index: effect.entry_index.wrapping_add(entry_index_change),
             ..*effect
         }));
-        self.entries.extend(source.entries[entry_indexes].iter().map(|entry| EntryLocation {
+        let entries = &source.entries[entry_indexes];
+        if source.has_references() {
+            self.referenced_bytes += entries.iter().map(|entry| entry.referenced_bytes as usize).sum::<usize>();
+        }
+        self.entries.extend(entries.iter().map(|entry| EntryLocation {
             offset: entry.offset.wrapping_add(offset_change),
             effects_end: entry.effects_end.wrapping_add(effect_index_change),
             ..*entry
@@ -199,7 +221,8 @@ impl EntriesBuilder {
         self.bytes[MAX_COUNT_BYTES - count.len()..MAX_COUNT_BYTES].copy_from_slice(&count);
         // A memory layer retains the buffer and accounts for its length.
         let bytes = self.bytes.into_boxed_slice().into();
-        Entries(Arc::new(EntryBuffer { bytes, entries: self.entries, effects: self.effects }))
+        let Self { entries, effects, referenced_bytes, .. } = self;
+        Entries(Arc::new(EntryBuffer { bytes, entries, effects, referenced_bytes }))
     }
 
     /// Returns the offset of the next entry.
@@ -219,22 +242,29 @@ impl Entries {
         let capacity = (entry_count as usize).min(remaining.len() / 2);
         let (mut entries, mut effects) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity + capacity / 2));
         let get_offset = |remaining: &[u8]| to_offset(bytes.len() - remaining.len());
+        let mut referenced_bytes = 0;
         for entry_index in 0..entry_count {
-            let offset = get_offset(remaining);
+            let (offset, mut entry_referenced_bytes) = (get_offset(remaining), 0u32);
             let (origin, effect_count);
             ((origin, effect_count), remaining) = take_value::<(Option<Origin>, usize)>(remaining)?;
             for _ in 0..effect_count {
                 let offset = get_offset(remaining);
-                let (keyspace, key);
-                (EffectRef { keyspace, key, .. }, remaining) = take_value(remaining)?;
+                let effect: EffectRef<'_>;
+                (effect, remaining) = take_value(remaining)?;
+                let EffectRef { keyspace, key, .. } = effect;
+                if let Some(reference) = effect.get_encoded_reference() {
+                    entry_referenced_bytes =
+                        entry_referenced_bytes.saturating_add(validate_reference(keyspace, reference)?);
+                }
                 effects.push(EffectLocation { hash: KeyHash::new(keyspace, key), keyspace, offset, entry_index });
             }
-            entries.push(EntryLocation::new(origin.as_ref(), offset, effects.len()));
+            referenced_bytes += entry_referenced_bytes as usize;
+            entries.push(EntryLocation::new(origin.as_ref(), offset, effects.len(), entry_referenced_bytes));
         }
         if !remaining.is_empty() {
             return Err(DecodeError::Malformed("bytes follow the last entry of a batch".to_owned()));
         }
-        Ok(Self(Arc::new(EntryBuffer { bytes, entries, effects })))
+        Ok(Self(Arc::new(EntryBuffer { bytes, entries, effects, referenced_bytes })))
     }
 
     /// The input of [`Self::decode`].
@@ -294,7 +324,7 @@ impl<B: AsRef<[u8]>> std::fmt::Debug for EntryBuffer<B> {
 }
 
 impl EntryLocation {
-    fn new(origin: Option<&Origin>, offset: u32, effects_end: usize) -> Self {
+    fn new(origin: Option<&Origin>, offset: u32, effects_end: usize, referenced_bytes: u32) -> Self {
         let kind = match origin {
             None => OriginKind::NoOrigin,
             Some(Origin { outcome: StoredOutcome::Committed, first_position: None, .. }) => OriginKind::Committed,
@@ -303,7 +333,7 @@ impl EntryLocation {
         let no_intent = IntentId { writer_id: Default::default(), sequence: Sequence(0) };
         let (intent_id, settled_below) =
             origin.map_or((no_intent, Sequence(0)), |origin| (origin.intent_id, origin.settled_below));
-        Self { intent_id, settled_below, offset, kind, effects_end: effects_end as u32 }
+        Self { intent_id, settled_below, offset, kind, effects_end: effects_end as u32, referenced_bytes }
     }
 }
 
@@ -330,6 +360,12 @@ impl<'a> EntryRef<'a> {
         take_value(&self.buffer[self.location.offset as usize..]).expect("a batch is validated when it is decoded").0
     }
 
+    /// The size of the values that the entry holds by reference.
+    #[inline]
+    pub fn get_referenced_bytes(&self) -> usize {
+        self.location.referenced_bytes as usize
+    }
+
     pub fn get_effect_locations(&self) -> &'a [EffectLocation] {
         self.effects
     }
@@ -340,8 +376,18 @@ impl<'a> EntryRef<'a> {
     }
 
     /// Copies every key and value.
-    pub fn to_entry(&self) -> Entry {
+    pub fn to_entry(&self) -> Entry<LoggedValue> {
         Entry { origin: self.get_origin(), effects: self.iter_effects().map(|effect| effect.to_effect()).collect() }
+    }
+}
+
+/// Returns the size of the value of the `encoded` reference, which an effect in `keyspace` has.
+fn validate_reference(keyspace: KeyspaceId, encoded: &[u8]) -> Result<u32, DecodeError> {
+    match decode_value::<ValueReference>(encoded)?.location.byte_count {
+        byte_count @ 1.. if keyspace >= KeyspaceId::FIRST_USER => Ok(byte_count),
+        byte_count => {
+            Err(DecodeError::Malformed(format!("keyspace {keyspace} has a reference to a value of {byte_count} bytes")))
+        }
     }
 }
 
@@ -390,7 +436,7 @@ mod tests {
             let copied = decoded.copy_range(start..end);
             for (entries, expected) in [(built, &owned[..]), (decoded, &owned[..]), (copied, &owned[start..])] {
                 prop_assert_eq!(entries.as_encoded(), encode_value(expected));
-                prop_assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.to_entry())), expected);
+                prop_assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.to_entry().into_inline().unwrap())), expected);
                 for (effect_index, location) in entries.get_effect_locations().iter().enumerate() {
                     let effect = entries.get_effect(effect_index);
                     prop_assert_eq!(location.keyspace, effect.keyspace);
@@ -410,7 +456,8 @@ mod tests {
             bytes.resize(bytes.len().saturating_add_signed(length_change), 0);
             let expected = crate::codec::decode_value::<Vec<Entry>>(&bytes).ok();
             let entries = Entries::decode(bytes.into()).ok();
-            prop_assert_eq!(entries.map(|entries| Vec::from_iter(entries.iter().map(|entry| entry.to_entry()))), expected);
+            let to_owned = |entries: Entries| entries.iter().map(|entry| entry.to_entry().into_inline().ok()).collect();
+            prop_assert_eq!(entries.and_then(to_owned), expected);
         }
     }
 }

@@ -5,14 +5,15 @@ use serde::{Deserialize, Serialize};
 
 use super::{StoredOutcome, StoredVerdict};
 use crate::ids::{IntentId, KeyspaceId, Position, Sequence};
-use crate::model::Verdict;
-use crate::stored_value::StoredValue;
+use crate::model::{Value, Verdict};
+use crate::segment::ValueReference;
+use crate::stored_value::{EffectValue, LoggedValue, StoredValue};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
+pub struct Entry<V = Value> {
     /// `None` for an entry that the leader made itself: a tick, expiry or an index build step.
     pub origin: Option<Origin>,
-    pub effects: Vec<Effect>,
+    pub effects: Vec<Effect<V>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,14 +45,40 @@ pub struct StateKey {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Effect {
+pub struct Effect<V = Value> {
     pub key: StateKey,
     /// `None` removes the key.
-    pub value: Option<StoredValue>,
+    pub value: Option<StoredValue<V>>,
+}
+
+impl Entry<LoggedValue> {
+    pub fn into_inline(self) -> Result<Entry, ValueReference> {
+        let effects = self.effects.into_iter().map(Effect::into_inline).collect::<Result<_, _>>()?;
+        Ok(Entry { origin: self.origin, effects })
+    }
 }
 
 impl Effect {
-    /// Size of the key and the value, without framing.
+    #[inline]
+    pub fn into_logged(self) -> Effect<LoggedValue> {
+        Effect { key: self.key, value: self.value.map(StoredValue::into_logged) }
+    }
+}
+
+impl Effect<LoggedValue> {
+    pub fn into_inline(self) -> Result<Effect, ValueReference> {
+        Ok(Effect { key: self.key, value: self.value.map(StoredValue::into_inline).transpose()? })
+    }
+}
+
+impl<V: EffectValue> Effect<V> {
+    /// The size of the value if the effect holds it by reference, and otherwise 0.
+    #[inline]
+    pub fn get_referenced_bytes(&self) -> usize {
+        self.value.as_ref().and_then(StoredValue::get_reference).map_or(0, ValueReference::get_byte_count)
+    }
+
+    /// Size of the key and the value, wherever that is, without framing.
     pub fn get_payload_bytes(&self) -> usize {
         self.key.key.len() + self.value.as_ref().map_or(0, StoredValue::get_value_bytes)
     }

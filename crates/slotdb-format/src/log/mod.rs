@@ -6,6 +6,7 @@ mod cursor;
 mod effect_ref;
 mod entries;
 mod entry;
+mod inlining;
 mod insert_ref;
 mod legacy;
 mod outcome;
@@ -28,4 +29,4 @@ pub use slot::{DatabaseSeal, EpochHeader, Slot};
 pub use slot_codec::FENCE_OBJECT;
 pub use zonal::{ZonalBucketId, ZonalQuorum};
 
-pub use crate::stored_value::StoredValue;
+pub use crate::stored_value::{EffectValue, LoggedValue, StoredValue};

@@ -8,6 +8,7 @@ mod client;
 mod credit;
 mod mirror;
 mod page;
+mod separated;
 mod statistics;
 mod submission;
 pub mod v3;
@@ -28,6 +29,7 @@ pub use credit::{
 pub use mirror::{MIRROR_SLOT_INTERVAL, MirrorProgress};
 pub use page::EncodedPage;
 pub use page::{EncodedResponse, decode_client_response};
+pub use separated::{IndexKey, SeparatedSubmission, SeparatedValue, SeparatedValues};
 pub use statistics::{
     AccessCounts, ClientActivity, ClientUsage, DurationHistogram, MAX_REPORTED_WRITERS, NodeStatistics, RecentActivity,
     StoreOperationStatistics, StoredSizes, WriteStages,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use super::separated::SEPARATED_TAG;
 use super::{SizeClass, get_write_cost};
 use crate::codec::{
     DecodeError, ObjectKind, append_value, decode_shared, encode_object_with, encode_value, take_value,
@@ -113,6 +114,11 @@ impl EncodedSubmission {
     #[inline]
     pub fn borrow_insert(&self) -> Option<InsertRef<'_>> {
         self.is_insert().then(|| InsertRef::decode(self.as_bytes()))?
+    }
+
+    /// Whether its values are in a segment. Only [`Self::decode_forwarded`] decodes it then.
+    pub fn is_separated(&self) -> bool {
+        self.operation_tag == SEPARATED_TAG
     }
 
     pub fn is_retirement(&self) -> bool {

@@ -253,7 +253,7 @@ impl RowSource for LayerBatch {
 
     fn get_record(&self, index: usize) -> RecordRef<'_> {
         let (version, effect) = self.get_effect(index);
-        effect.to_record_ref(version)
+        effect.to_record_ref(version).expect("a flush gets inlined batches")
     }
 
     fn prefetch_row(&self, index: usize) {

@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use parking_lot::{Mutex, RwLock};
 use slotdb_format::block::Record;
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::log::{Batch, EffectLocation, EffectRef, KeyHash, StateKey};
+use slotdb_format::log::{Batch, EffectLocation, EffectRef, KeyHash, LoggedValue, StateKey};
 
 use self::hash_index::{EmptyIndex, HashIndex};
 use self::ranges::KeyOrders;
@@ -50,6 +50,7 @@ pub struct Layer {
     /// Every row below this id is indexed.
     end_row_id: AtomicU64,
     memory_bytes: AtomicUsize,
+    referenced_bytes: AtomicUsize,
     /// Locked only by the appending thread.
     key_counts: Mutex<KeyCounts>,
     orders: RwLock<KeyOrders>,
@@ -79,6 +80,7 @@ impl Layer {
             indexes: boxcar::Vec::new(),
             end_row_id: AtomicU64::new(RowId::new(0, 0).0),
             memory_bytes: AtomicUsize::new(0),
+            referenced_bytes: AtomicUsize::new(0),
             key_counts: Mutex::default(),
             orders: RwLock::default(),
         }
@@ -97,6 +99,11 @@ impl Layer {
         self.memory_bytes.load(Relaxed)
     }
 
+    /// The size of the values that its batches hold by reference. They are not in memory.
+    pub fn get_referenced_bytes(&self) -> usize {
+        self.referenced_bytes.load(Relaxed)
+    }
+
     pub fn get_key_count(&self) -> usize {
         self.key_counts.lock().used
     }
@@ -104,6 +111,7 @@ impl Layer {
     pub fn append_batch(&self, batch: &Batch) {
         // A batch without effects counts too: the writer records keep its verdicts.
         self.memory_bytes.fetch_add(batch.entries.get_buffer().len(), Relaxed);
+        self.referenced_bytes.fetch_add(batch.entries.get_referenced_bytes(), Relaxed);
         let mut effects = batch.entries.get_effect_locations();
         if effects.is_empty() {
             return;
@@ -132,13 +140,13 @@ impl Layer {
     }
 
     /// The state of `key` at `position`, or `None` if this layer does not write it by then. A small value is a copy.
-    pub fn get(&self, key: &StateKey, hash: KeyHash, position: Position) -> Option<Option<Record>> {
+    pub fn get(&self, key: &StateKey, hash: KeyHash, position: Position) -> Option<Option<Record<LoggedValue>>> {
         self.find_row(key, hash, position).map(Row::to_record)
     }
 
     /// As [`Self::get`], but a value of any size shares its batch's buffer and retains it. Each call for one
     /// version gives the same address.
-    pub fn get_shared(&self, key: &StateKey, hash: KeyHash, position: Position) -> Option<Option<Record>> {
+    pub fn get_shared(&self, key: &StateKey, hash: KeyHash, position: Position) -> Option<Option<Record<LoggedValue>>> {
         self.find_row(key, hash, position).map(Row::to_shared_record)
     }
 

@@ -172,7 +172,7 @@ impl Layer {
             rows.iter().for_each(|row| prefetch_bytes(&row.get_bytes()[..1]));
             for row in rows {
                 let (_, key, record) = row.to_parts();
-                let change = order.sort_key(TreeKey::new(key), row.id, matches!(record, RecordRef::Removed));
+                let change = order.sort_key(TreeKey::new(key), row.id, matches!(record, Ok(RecordRef::Removed)));
                 (added_bytes, freed_bytes) = (added_bytes + change.added_bytes, freed_bytes + change.freed_bytes);
             }
         }
@@ -226,7 +226,10 @@ impl KeyOrders {
 fn build_block(rows: &[Row<'_>], payload_bytes: usize) -> Arc<RowBlock> {
     let mut builder = RowBlockBuilder::with_capacity(rows.len(), payload_bytes);
     for (keyspace, key, record) in rows.iter().map(|row| row.to_parts()) {
-        builder.append_entry(keyspace, key, record);
+        match record {
+            Ok(record) => builder.append_entry(keyspace, key, record),
+            Err(record) => builder.append_referenced_entry(keyspace, key, &record),
+        }
     }
     Arc::new(builder.finish())
 }

@@ -4,9 +4,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use slotdb_format::block::{Record, RecordRef};
+use slotdb_format::block::{Record, RecordRef, ReferencedRecord};
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::log::{Batch, EffectLocation, EffectRef};
+use slotdb_format::log::{Batch, EffectLocation, EffectRef, LoggedValue};
 
 /// A batch has at most 128 MiB, and an effect at least 3 bytes.
 const EFFECT_INDEX_BITS: u32 = 26;
@@ -170,17 +170,17 @@ impl<'a> Row<'a> {
         &self.batch.buffer[self.location.offset as usize..]
     }
 
-    pub fn to_parts(self) -> (KeyspaceId, &'a [u8], RecordRef<'a>) {
+    pub fn to_parts(self) -> (KeyspaceId, &'a [u8], Result<RecordRef<'a>, ReferencedRecord>) {
         let effect = self.get_effect();
         (effect.keyspace, effect.key, effect.to_record_ref(self.get_position()))
     }
 
-    pub fn to_record(self) -> Option<Record> {
+    pub fn to_record(self) -> Option<Record<LoggedValue>> {
         self.get_effect().to_record(self.get_position(), Some(&self.batch.buffer))
     }
 
-    pub fn to_shared_record(self) -> Option<Record> {
-        self.get_effect().to_record_ref(self.get_position()).to_record(&self.batch.buffer)
+    pub fn to_shared_record(self) -> Option<Record<LoggedValue>> {
+        self.get_effect().to_shared_record(self.get_position(), &self.batch.buffer)
     }
 
     pub fn is_overwritten(self) -> bool {

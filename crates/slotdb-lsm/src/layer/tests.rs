@@ -37,7 +37,10 @@ fn create_batch(first_position: u64, entries: impl Iterator<Item = Vec<StateKey>
 }
 
 fn get_record(layer: &Layer, key: &StateKey, position: u64) -> Option<Record> {
-    layer.get(key, KeyHash::new(key.keyspace, &key.key), Position(position)).flatten()
+    layer
+        .get(key, KeyHash::new(key.keyspace, &key.key), Position(position))
+        .flatten()
+        .map(|record| record.into_inline().unwrap())
 }
 
 /// Position `n` writes key `2 * n`.
@@ -75,7 +78,8 @@ proptest! {
             let in_range = visible.iter().filter(|(key, _)| is_in_range(key));
             let expected: Vec<_> = in_range.map(|(key, version)| (key.key.clone(), Some(create_record(*version)))).collect();
             let mut request = ScanRequest { keyspace: TABLE, range: range.clone(), is_reverse: false, limit: 1000 };
-            prop_assert_eq!(&layer.scan(&request, Position(position)).unwrap().records, &expected);
+            let logged = Vec::from_iter(expected.iter().cloned().map(|(key, record)| (key, record.map(Record::into_logged))));
+            prop_assert_eq!(layer.scan(&request, Position(position)).unwrap().records, logged);
             let mut records = Vec::new();
             while let Some(slice) = layer.read_block(&request, Position(position), Some(&[])).unwrap() {
                 records.extend(slice.indexes.map(|index| (slice.block.share_key(index), slice.block.get_record(index))));
@@ -205,7 +209,7 @@ fn a_small_value_retains_its_batch_only_on_request() {
     let shared = layer.get_shared(&key, KeyHash::new(TABLE, &key.key), Position(100)).flatten();
     let buffer = batch.entries.get_buffer().clone();
     drop((layer, batch));
-    assert!(shared == record && !buffer.is_unique());
+    assert!(shared == record.clone().map(Record::into_logged) && !buffer.is_unique());
     drop(shared);
     assert!(record.is_some() && buffer.is_unique());
 }

@@ -25,12 +25,13 @@ mod readahead;
 mod reader;
 mod run;
 mod scan;
-mod section;
 mod shared_reads;
 mod store;
 mod values;
 mod verify;
 mod warming;
+
+use slotdb_format::section;
 
 pub use builder::{DEFAULT_BLOCK_BYTES, TableBuilder};
 pub use cache::TableCache;

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use sha2::{Digest, Sha256};
 use slotdb_format::block::{BlockSlice, Record, RecordHeader};
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::log::StateKey;
+use slotdb_format::log::{LoggedValue, StateKey};
 use slotdb_lsm::table::ReadPriority;
 use slotdb_lsm::{BaseReader, LoadError, ScanRequest, SharedBase};
 
@@ -39,7 +39,7 @@ pub(crate) fn filter_expired_key(
     catalog: &Catalog,
     idempotency_key: &Bytes,
     record: Option<Record>,
-    get_logged: impl FnOnce(&StateKey) -> Option<Record>,
+    get_logged: impl FnOnce(&StateKey) -> Option<Record<LoggedValue>>,
 ) -> Option<Record> {
     record.filter(|record| {
         catalog.get_purge_position() == Position(0)

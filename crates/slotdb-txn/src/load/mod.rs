@@ -8,6 +8,7 @@ mod key_listing;
 mod priority;
 mod range_expiry;
 mod records;
+mod referenced_values;
 mod state_reads;
 mod value_need;
 
@@ -29,7 +30,8 @@ pub(super) use self::priority::Priority;
 use self::range_expiry::execute_searches;
 pub(super) use self::range_expiry::{CheckedRange, ExpirySearch, NextExpiry};
 use self::records::{LoadedRecord, convert_header, read_records};
-pub(super) use self::value_need::ValueNeed;
+use self::referenced_values::{LoadedValues, ValueNeeds};
+pub(super) use self::value_need::{ValueNeed, omit_referenced_value};
 use super::{Checkpoint, StateView};
 use crate::state::view::{KeyWatch, KeyWatches};
 
@@ -54,6 +56,7 @@ struct LoadNeeds {
     /// In the order of first use, possibly with repeats.
     missing_keys: Vec<(StateKey, ValueNeed)>,
     missing_scans: Vec<ScanRequest>,
+    values: ValueNeeds,
     expiry_searches: Vec<ExpirySearch>,
     listings: Vec<ListingRequest>,
     /// Pages of a checkpoint before this position are no longer usable.
@@ -75,6 +78,7 @@ pub struct LoadedRecords(Option<Arc<LoadedData>>);
 #[derive(Clone, Default)]
 struct LoadedData {
     records: HashMap<StateKey, LoadedRecord>,
+    values: LoadedValues,
     /// Each page runs forward from its start key toward the end of its keyspace, in the checkpoint at its position.
     pages: Vec<(ScanRequest, Position, Arc<ScanPage>)>,
     next_expiries: HashMap<CheckedRange, NextExpiry>,
@@ -221,6 +225,7 @@ impl<'a> Loader<'a> {
                 None => needs.missing_keys.push((key, need)),
             }
         }
+        needs.values.remove_repeats();
         let mut searched_ranges: HashSet<CheckedRange> = HashSet::default();
         needs.expiry_searches.retain(|search| searched_ranges.insert(search.checked.clone()));
         let (checkpoint, previous) = (checkpoint.clone(), loaded.clone());
@@ -231,8 +236,8 @@ impl<'a> Loader<'a> {
 impl LoadRequest {
     /// The number of records, pages and ranges that the request reads.
     pub fn get_key_count(&self) -> usize {
-        let LoadNeeds { missing_keys, missing_scans, expiry_searches, listings, .. } = &self.0.needs;
-        missing_keys.len() + missing_scans.len() + expiry_searches.len() + listings.len()
+        let LoadNeeds { missing_keys, missing_scans, values, expiry_searches, listings, .. } = &self.0.needs;
+        missing_keys.len() + values.get_missing_count() + missing_scans.len() + expiry_searches.len() + listings.len()
     }
 
     /// Limits the values that the result retains, by default to `MAX_READ_ROW_BYTES`. The operation's next
@@ -253,6 +258,7 @@ impl LoadRequest {
         let LoadNeeds {
             missing_keys,
             missing_scans,
+            mut values,
             expiry_searches,
             listings,
             min_page_position,
@@ -275,14 +281,18 @@ impl LoadRequest {
         if data.is_truncated {
             let used_keys: HashSet<StateKey> = used_keys.into_iter().collect();
             data.records.retain(|key, loaded| loaded.get_value_bytes() == 0 || used_keys.contains(key));
+            data.values.retain_used(&values);
         }
-        let remaining_bytes =
+        let mut remaining_bytes =
             byte_limit.saturating_sub(data.count_value_bytes()).max(byte_limit.min(MIN_PROGRESS_BYTES));
+        let unread_value_bytes = values.limit_size(&mut remaining_bytes);
         let pages = futures::future::try_join_all(missing_scans.iter().map(|request| scan_records(reader, request)));
         let records = read_records(reader, &missing_keys, watch, remaining_bytes, &mut data.records);
         let listings = futures::future::try_join_all(listings.into_iter().map(ListingRequest::execute));
-        let (unread_bytes, pages, next_expiries, listings) =
-            futures::future::try_join4(records, pages, execute_searches(expiry_searches), listings).await?;
+        let (values, searches) = (values.read_values(&mut data.values), execute_searches(expiry_searches));
+        let (unread_bytes, (), pages, next_expiries, listings) =
+            futures::future::try_join5(records, values, pages, searches, listings).await?;
+        let unread_bytes = unread_bytes.max(unread_value_bytes);
         data.listings.extend(listings.into_iter().map(|(listed, listing)| (listed, Arc::new(listing))));
         data.next_expiries.extend(next_expiries);
         data.pages
@@ -316,6 +326,6 @@ impl LoadedRecords {
 
 impl LoadedData {
     fn count_value_bytes(&self) -> usize {
-        self.records.values().map(LoadedRecord::get_value_bytes).sum()
+        self.records.values().map(LoadedRecord::get_value_bytes).sum::<usize>() + self.values.count_bytes()
     }
 }

@@ -18,7 +18,10 @@ impl StateView {
         need: ValueNeed,
         loader: &mut Loader<'_>,
     ) -> Result<Option<Record>, Deferred> {
-        self.head.get_shared_from_memory(key).map_or_else(|| loader.get_row(self, key, need), Ok)
+        match self.head.get_shared_from_memory(key) {
+            Some(record) => loader.resolve_record(self, key, record, need),
+            None => loader.get_row(self, key, need),
+        }
     }
 
     /// `request` is a forward scan to the end of its keyspace. A page of a replaced checkpoint is merged with the

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use slotdb_format::block::{Record, RecordHeader};
-use slotdb_format::log::StoredValue;
+use slotdb_format::log::{LoggedValue, StoredValue};
 use slotdb_format::model::Value;
 use slotdb_format::time::Timestamp;
 
@@ -22,9 +22,8 @@ impl ValueNeed {
         Self { time: Some(time), ..Self::ALWAYS }
     }
 
-    /// For a comparison with `value`.
-    pub fn if_same_size(value: &Value, time: Timestamp) -> Self {
-        let value_bytes = value.as_bytes().len();
+    /// For a comparison with a value of `value_bytes`.
+    pub fn if_same_size(value_bytes: usize, time: Timestamp) -> Self {
         Self { live_sizes: (value_bytes, value_bytes + 1), time: Some(time) }
     }
 
@@ -47,6 +46,11 @@ impl ValueNeed {
         let times = [self, other].into_iter().filter(|need| !need.is_never()).map(|need| need.time);
         Self { live_sizes, time: times.min().flatten() }
     }
+}
+
+/// `stored`, which lacks its value as in [`create_valueless_record`] if that is in a segment.
+pub(crate) fn omit_referenced_value(stored: StoredValue<LoggedValue>) -> StoredValue {
+    stored.map_value(|value| value.into_inline().unwrap_or(Value::Json(Bytes::new())))
 }
 
 /// A record whose value was not read. It is empty JSON text, which equals no valid value and has no fields.

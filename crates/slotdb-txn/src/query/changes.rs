@@ -37,6 +37,8 @@ pub struct ChangePage {
     is_single_table: bool,
 }
 
+const INLINED: &str = "the watched values of a batch are inlined before its changes are collected";
+
 type RowKey<'a> = (KeyspaceId, &'a [u8]);
 
 struct Collector<'a> {
@@ -53,6 +55,7 @@ struct Collector<'a> {
 impl Snapshot {
     /// Answers a watch from the committed batches after its position, of which those may be missing that write no
     /// watched table. Uses only the snapshot's catalog. May stop early to bound the response.
+    /// Batches with references must have passed [`Self::inline_watched_values`].
     pub fn collect_changes(&self, query: &Query, batches: &[Arc<Batch>]) -> Result<ChangePage, RequestError> {
         self.collect_changes_except(query, batches, |_| false)
     }
@@ -111,7 +114,8 @@ impl<'a> Collector<'a> {
         for effect in entry.iter_effects() {
             let Some(table) = self.find_table(effect) else { continue };
             let row_key = (effect.keyspace, effect.key);
-            let value = effect.to_value(Some(batch.entries.get_buffer()));
+            let value =
+                effect.to_value(Some(batch.entries.get_buffer())).map(|value| value.into_inline().expect(INLINED));
             let is_reclaimed = entry.get_intent().is_none() && !matches!(value, Some(StoredValue::Live { .. }));
             let has_expired = is_reclaimed || expired_keys.binary_search(&row_key).is_ok();
             let kind = match value {
@@ -127,7 +131,9 @@ impl<'a> Collector<'a> {
                 }
                 let key = Key::from_encoded(effect.to_state_key().key);
                 let previous = match last_write.filter(|_| kind_index == 0) {
-                    Some(Some((version, write))) => write.to_record(version, None),
+                    Some(Some((version, write))) => {
+                        write.to_record(version, None).map(|record| record.into_inline().expect(INLINED))
+                    }
                     Some(None) => {
                         self.page.unread_indexes.push((self.page.change_sets.len(), changes.len()));
                         self.page.unread_keys.push(StateKey { keyspace: effect.keyspace, key: key.as_bytes().clone() });

@@ -39,7 +39,7 @@ impl Catalog {
         let entry = batch.entries.get_entry((position.0 - batch.first_position.0) as usize);
         let keyspaces = entry.iter_effects().map(|effect| match effect.keyspace {
             RANGE_TOMBSTONES => {
-                let value = effect.to_effect().value.expect("no entry deletes a range tombstone");
+                let value = effect.to_inline_effect().value.expect("no entry deletes a range tombstone");
                 decode_stored_value::<RangeTombstone>(&value).start.keyspace
             }
             keyspace => keyspace,

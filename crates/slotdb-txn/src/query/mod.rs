@@ -12,6 +12,7 @@ mod rows;
 mod scan;
 mod split;
 mod stored_rows;
+mod watched_values;
 
 use slotdb_format::block::Record;
 use slotdb_format::ids::Position;

@@ -18,10 +18,10 @@ impl Snapshot {
         Ok(verdict.to_verdict(self.select_rejected_row(verdict, key, record)))
     }
 
-    /// The row of [`Self::complete_verdict`], or `None` if no memory layer has its key.
+    /// The row of [`Self::complete_verdict`], or `None` if no memory layer has its key and its value.
     pub fn find_rejected_row_in_memory(&self, verdict: &StoredVerdict) -> Option<Option<Row>> {
         let key = self.create_rejected_key(verdict)?;
-        let record = self.get_from_memory(&key)?;
+        let record = self.get_from_memory(&key)?.map(Record::into_inline).transpose().ok()?;
         Some(self.select_rejected_row(verdict, key, record))
     }
 

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-use slotdb_format::block::{Record, RecordHeader};
-use slotdb_format::log::StateKey;
+use futures::future::{try_join, try_join_all};
+use slotdb_format::block::{Record, RecordHeader, ReferencedRecord};
+use slotdb_format::log::{LoggedValue, StateKey};
 use slotdb_format::model::{Row, Value};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_lsm::LoadError;
+use slotdb_lsm::segments::ValueRequest;
 use slotdb_lsm::table::ReadPriority;
 
 use crate::Snapshot;
@@ -39,6 +41,8 @@ pub(super) enum FoundRow {
     Present(Row),
     /// A live row of this size, whose value is not in memory.
     Unread(usize),
+    /// The same, for a row of a layer whose value is in a segment.
+    Referenced(usize, Box<ReferencedRecord>),
 }
 
 impl FoundRow {
@@ -46,7 +50,7 @@ impl FoundRow {
         match self {
             Self::Absent => 0,
             Self::Present(row) => row.key.as_bytes().len() + row.value.as_bytes().len(),
-            Self::Unread(byte_count) => *byte_count,
+            Self::Unread(byte_count) | Self::Referenced(byte_count, _) => *byte_count,
         }
     }
 }
@@ -57,9 +61,9 @@ impl RowReader<'_> {
         let reader = &*self.snapshot.stack.checkpoint.reader;
         let (mut rows, mut missing_indexes) = (Vec::with_capacity(keys.len()), Vec::new());
         for key in keys {
-            let record = self.snapshot.get_from_memory(key).or_else(|| reader.get_cached(key));
+            let record = self.snapshot.get_cached_record(key);
             missing_indexes.extend(record.is_none().then_some(rows.len()));
-            rows.push(record.map_or(FoundRow::Absent, |record| self.convert_record(key, record)));
+            rows.push(record.map_or(FoundRow::Absent, |record| self.convert_logged_record(key, record)));
         }
         missing_indexes.sort_unstable_by_key(|index| &keys[*index]);
         let missing_keys = Vec::from_iter(missing_indexes.iter().map(|index| &keys[*index]));
@@ -103,10 +107,12 @@ impl RowReader<'_> {
         held_bytes: usize,
     ) -> Result<impl Iterator<Item = Option<Row>> + use<>, RequestError> {
         self.reserve(held_bytes + rows.iter().map(FoundRow::get_byte_count).sum::<usize>())?;
-        if rows.iter().any(|row| matches!(row, FoundRow::Unread(_))) {
+        let is_incomplete = |row: &FoundRow| matches!(row, FoundRow::Unread(_) | FoundRow::Referenced(..));
+        if rows.iter().any(is_incomplete) {
             let (reader, this) = (&*self.snapshot.stack.checkpoint.reader, (self.priority, self.snapshot.time));
-            let unread = rows.iter_mut().zip(keys).filter(|(row, _)| matches!(row, FoundRow::Unread(_)));
-            let reads = unread.map(|(row, key)| async move {
+            let incomplete = rows.iter_mut().zip(keys).filter(|(row, _)| is_incomplete(row));
+            let (unread, referenced): (Vec<_>, _) = incomplete.partition(|(row, _)| matches!(row, FoundRow::Unread(_)));
+            let reads = unread.into_iter().map(|(row, key)| async move {
                 let (priority, time) = this;
                 let record = reader.get_with_priority(key, priority).await?;
                 *row = record
@@ -114,13 +120,27 @@ impl RowReader<'_> {
                     .map_or(FoundRow::Absent, FoundRow::Present);
                 Ok::<_, LoadError>(())
             });
-            try_join_all(reads.collect::<Vec<_>>()).await?;
+            Box::pin(try_join(
+                try_join_all(reads.collect::<Vec<_>>()),
+                read_referenced_rows(self.snapshot, referenced, self.priority),
+            ))
+            .await?;
         }
         Ok(rows.into_iter().map(|row| if let FoundRow::Present(row) = row { Some(row) } else { None }))
     }
 
     fn reserve(&mut self, total_bytes: usize) -> Result<(), Refusal> {
         (self.reserve_bytes)(total_bytes).then_some(()).ok_or(Refusal::Overloaded)
+    }
+
+    fn convert_logged_record(&self, key: &StateKey, record: Option<Record<LoggedValue>>) -> FoundRow {
+        match record.map(Record::into_inline).transpose() {
+            Ok(record) => self.convert_record(key, record),
+            Err(record) if record.get_header().is_live(self.snapshot.time) => {
+                FoundRow::Referenced(key.key.len() + record.reference.get_byte_count(), record.into())
+            }
+            Err(_) => FoundRow::Absent,
+        }
     }
 
     fn convert_record(&self, key: &StateKey, record: Option<Record>) -> FoundRow {
@@ -139,6 +159,28 @@ impl RowReader<'_> {
             Some(_) => FoundRow::Absent,
         }
     }
+}
+
+/// Each of `rows` is [`FoundRow::Referenced`], and becomes present.
+async fn read_referenced_rows(
+    snapshot: &Snapshot,
+    rows: Vec<(&mut FoundRow, &StateKey)>,
+    priority: ReadPriority,
+) -> Result<(), LoadError> {
+    let get_record = |row: &FoundRow| match row {
+        FoundRow::Referenced(_, record) => **record,
+        _ => unreachable!("the row's value is not in a segment"),
+    };
+    let requests = Vec::from_iter(rows.iter().map(|(row, key)| ValueRequest::for_row(key, &get_record(row))));
+    let values = match snapshot.stack.values.read_values(&requests, priority).await {
+        Err(_) if is_planted(PlantedBug::TreatMissAsAbsent) && snapshot.has_missing_segment() => Vec::new(),
+        result => result?,
+    };
+    for ((row, key), value) in rows.into_iter().zip(values) {
+        let found = get_record(row).with_value(value).into_row(key.key.clone(), snapshot.time);
+        *row = found.map_or(FoundRow::Absent, FoundRow::Present);
+    }
+    Ok(())
 }
 
 /// `row` with a value that does not retain its block.

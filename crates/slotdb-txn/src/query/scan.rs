@@ -94,8 +94,9 @@ impl Snapshot {
         request: &'a ScanRequest,
         unfolded: &UnfoldedRecords,
     ) -> Scanner<'a> {
-        let mut scanner =
-            Scanner::new(self.get_visible_layers(), self.position, reader, request).with_byte_limit(MAX_SCANNED_BYTES);
+        let mut scanner = Scanner::new(self.get_visible_layers(), self.position, reader, request)
+            .with_value_source(&self.stack.values)
+            .with_byte_limit(MAX_SCANNED_BYTES);
         if !unfolded.is_empty() {
             let records = unfolded.iter().filter(|(key, _)| key.keyspace == request.keyspace);
             let records = records.map(|(key, record)| (&key.key, record));

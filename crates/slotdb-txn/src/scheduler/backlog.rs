@@ -60,6 +60,11 @@ impl Backlog {
         true
     }
 
+    /// Makes the nodes send their submissions again if `dropped` has waited here.
+    pub fn request_resend(&mut self, dropped: &QueuedSubmission) {
+        self.has_overflowed |= dropped.backlog_class.is_some();
+    }
+
     fn is_full(&self, class_index: usize) -> bool {
         let class_count = self.class_bytes.iter().filter(|byte_count| **byte_count > 0).count();
         self.class_bytes.iter().sum::<usize>() >= self.max_bytes

@@ -88,7 +88,7 @@ impl GroupEvaluator {
         if queued.known_cost > base_class_cost || self.costly_shapes.contains(&queued.shape_hash) {
             return None;
         }
-        let prepare = || preparer.prepare_evaluated(&queued.submission, probe, self.time, base_class_cost);
+        let prepare = || preparer.prepare_evaluated(queued.as_forwarded(), probe, self.time, base_class_cost);
         let (entry_index, cost) = self.clock.measure_cost(prepare);
         let is_costly = cost > base_class_cost * MAX_BASE_CHARGE_FACTOR;
         self.costly_shapes.extend(is_costly.then_some(queued.shape_hash));
@@ -206,7 +206,7 @@ fn parse_submission(now: Instant, received: &Received, base_class_cost: usize) -
 }
 
 fn decode_submission((submission, inbox_name, received_at): &Received) -> Option<Box<QueuedSubmission>> {
-    Some(Box::new(QueuedSubmission::new(submission.decode().ok()?, submission, *inbox_name, *received_at)))
+    QueuedSubmission::decode(submission, *inbox_name, *received_at)
 }
 
 fn flatten_arrivals(arrivals: Vec<Arrival>) -> Vec<Received> {

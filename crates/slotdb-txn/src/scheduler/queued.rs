@@ -5,11 +5,12 @@ use slotdb_format::ids::WriterId;
 use slotdb_format::model::{Check, Operation, Submission};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
-use slotdb_format::wire::EncodedSubmission;
+use slotdb_format::wire::{EncodedSubmission, SeparatedValues};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::cost::{CostClass, CostHistory, KEY_COST, find_level};
 use super::limits::SchedulerLimits;
+use crate::sequencer::ForwardedSubmission;
 use crate::{KeyProbe, LoadedRecords};
 
 /// What shares a class equally. A writer's inbox objects are a flow of their own, since others wait to read their rows.
@@ -17,7 +18,9 @@ pub(super) type FlowId = (WriterId, bool);
 
 pub(super) struct QueuedSubmission {
     pub submission: Submission,
-    /// The encoded size of `submission`.
+    /// The values that are empty in `submission`, because they are in a segment.
+    pub separated: Option<SeparatedValues>,
+    /// The encoded size of both.
     pub byte_count: usize,
     pub inbox_name: Option<InboxName>,
     /// `None` if a search of the inbox found it.
@@ -52,19 +55,21 @@ pub(super) struct LoadPermit {
 }
 
 impl QueuedSubmission {
-    pub fn new(
-        submission: Submission,
+    /// `None` if no node has validated `encoded`.
+    pub fn decode(
         encoded: &EncodedSubmission,
         inbox_name: Option<InboxName>,
         received_at: Option<Instant>,
-    ) -> Self {
+    ) -> Option<Box<Self>> {
+        let (submission, separated) = encoded.decode_forwarded().ok()?;
         let byte_count = encoded.get_byte_count();
         let known_cost = byte_count + KEY_COST * count_keys(&submission);
         let checks = submission.intent.operation.get_transaction().map_or(&[][..], |transaction| &transaction.checks);
         let write_cost = known_cost.saturating_sub(get_encoded_size(&checks) + KEY_COST * checks.len());
-        Self {
+        Some(Box::new(Self {
             shape_hash: hash_shape(&submission),
             submission,
+            separated,
             byte_count,
             inbox_name,
             received_at,
@@ -80,7 +85,11 @@ impl QueuedSubmission {
             has_reserved_key: false,
             purge_time: None,
             backlog_class: None,
-        }
+        }))
+    }
+
+    pub fn as_forwarded(&self) -> ForwardedSubmission<'_> {
+        (&self.submission, self.separated.as_ref())
     }
 
     /// `self` takes the turn of `expired`, an earlier attempt with its idempotency key.

@@ -14,7 +14,7 @@ use super::pools::{Pool, TablePair};
 use super::rows::{RowWrite, RowWrites, is_indexed};
 use super::view::{Stop, View};
 use crate::catalog::Table;
-use crate::load::{Deferred, ValueNeed};
+use crate::load::{Deferred, ValueNeed, omit_referenced_value};
 
 /// An attempt that has removed this many wrong keys from the index ends, and the next one continues.
 const MAX_REMOVALS_PER_ATTEMPT: usize = 1024;
@@ -119,7 +119,10 @@ impl Search<'_, '_, '_, '_> {
             self.keys.push(Key::from_encoded(key.clone()));
             let key = StateKey { keyspace: self.tables.claims, key };
             let write_index = self.rows.find_index(&key);
-            self.rows.set_write(write_index, RowWrite { table: self.table, key, old, new: Some(self.new.clone()) });
+            self.rows.set_write(
+                write_index,
+                RowWrite { table: self.table, key, old, new: Some(self.new.clone().into_logged()) },
+            );
         }
         Ok(true)
     }
@@ -132,7 +135,7 @@ impl Search<'_, '_, '_, '_> {
             [(self.tables.pool, ValueNeed::NEVER), (self.tables.claims, claim_need)].map(|(keyspace, need)| {
                 let key = StateKey { keyspace, key: key.clone() };
                 match self.rows.find_index(&key).inspect(|_| is_written = true) {
-                    Some(index) => Ok(self.rows.writes[index].new.clone()),
+                    Some(index) => Ok(self.rows.writes[index].new.clone().map(omit_referenced_value)),
                     None => self.view.get_row(&key, need).map(|record| record.map(|Record { value, .. }| value)),
                 }
             });

@@ -1,11 +1,10 @@
 //! Evaluation within a budget, and the evaluation on another thread that makes a costly submission cheap.
 //! Neither changes a verdict. See `journal/sequencer-thread.md`.
 
-use slotdb_format::model::Submission;
 use slotdb_format::time::Timestamp;
 
-use super::Sequencer;
 use super::json_evaluator::{JsonEvaluator, JsonMemo};
+use super::{ForwardedSubmission, Sequencer};
 use crate::load::Loader;
 use crate::writers::WriterRecords;
 use crate::{LoadRequest, LoadedRecords};
@@ -51,6 +50,7 @@ impl Sequencer {
             catalog: self.catalog.clone(),
             background: self.background.copy_cursors(),
             fields: Default::default(),
+            contended_rows: self.contended_rows.clone(),
             pools: None,
             ..*self
         })
@@ -61,15 +61,17 @@ impl SequencerCopy {
     /// Does the JSON work of `submission`. Returns its results, or the rows that are needed first.
     pub fn fill_memo(
         &self,
-        submission: &Submission,
+        (submission, separated): ForwardedSubmission<'_>,
         loaded: &LoadedRecords,
         time: Timestamp,
     ) -> Result<JsonMemo, LoadRequest> {
         let (mut loader, mut is_complete) = (Loader::new(loaded), true);
         let mut view = self.0.create_view(&mut loader, time);
         view.json = JsonEvaluator::new(usize::MAX, Some(JsonMemo::default()));
-        for intent in submission.unfolded.iter().chain([&submission.intent]) {
-            view.evaluated_bytes = 0;
+        for (intent, separated) in
+            submission.unfolded.iter().map(|intent| (intent, None)).chain([(&submission.intent, separated)])
+        {
+            (view.evaluated_bytes, view.separated) = (0, separated);
             if super::evaluate_intent(&mut view, intent).is_err() {
                 super::request_rows(&mut view, &intent.operation);
                 is_complete = false;

@@ -31,7 +31,7 @@ impl Sequencer {
         log.apply_record(clock.record, self.last_time, self.get_batch_time(time).max(clock.takeover_time));
         if !log.is_equivalent_to(logged) {
             let effect = create_effect(StateKey { keyspace: CATALOG, key: Bytes::from_static(CLOCK_LOG_KEY) }, &log);
-            self.append_entry(Entry { origin: None, effects: vec![effect] }, time);
+            self.append_entry(Entry { origin: None, effects: vec![effect.into_logged()] }, time);
         }
     }
 }

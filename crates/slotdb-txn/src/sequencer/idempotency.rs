@@ -3,12 +3,11 @@
 
 use bytes::Bytes;
 use slotdb_format::block::Record;
-use slotdb_format::log::{StateKey, StoredOutcome, StoredVerdict};
+use slotdb_format::log::{Effect, StateKey, StoredOutcome, StoredVerdict};
 use slotdb_format::model::{FailedCheck, FailureReason, InvalidInput, Key, Outcome, Transaction};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 
 use super::Decision;
-use super::payload_hash::compute_payload_hash;
 use super::transaction::evaluate_transaction;
 use super::view::View;
 use crate::erasure::hashed_keys::filter_expired_key;
@@ -24,7 +23,7 @@ pub(super) fn evaluate_with_key(
     transaction: Option<&Transaction>,
 ) -> Result<Decision, Deferred> {
     let state_key = create_state_key(key);
-    let payload_hash = transaction.map(compute_payload_hash);
+    let payload_hash = transaction.map(|transaction| view.get_payload_hash(transaction));
     if let Some(record) = get_key_record(view, &state_key)? {
         let mut first: KeyRecord = decode_stored_value(&record.value);
         if first.payload_hash.zip(payload_hash).is_some_and(|(first_hash, hash)| first_hash != hash) {
@@ -58,7 +57,7 @@ pub(super) fn evaluate_attempt(view: &mut View<'_, '_>, transaction: &Transactio
     }
     let mut decision = Decision::from_transaction(evaluate_transaction(view, transaction))?;
     if decision.outcome == Outcome::Committed {
-        record_verdict(view, state_key, Some(compute_payload_hash(transaction)), &mut decision);
+        record_verdict(view, state_key, Some(view.get_payload_hash(transaction)), &mut decision);
     }
     Ok(decision)
 }
@@ -79,7 +78,7 @@ fn record_verdict(view: &View<'_, '_>, state_key: StateKey, payload_hash: Option
         false => StoredOutcome::CommittedWithResults(Vec::new()),
     };
     let record = KeyRecord { payload_hash, outcome };
-    decision.effects.extend([create_effect(state_key, &record), create_effect(time_key, &())]);
+    decision.effects.extend([create_effect(state_key, &record), create_effect(time_key, &())].map(Effect::into_logged));
 }
 
 pub(super) fn create_state_key(key: &str) -> StateKey {

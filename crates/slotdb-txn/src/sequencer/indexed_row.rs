@@ -3,11 +3,12 @@
 use bytes::Bytes;
 use slotdb_format::block::Record;
 use slotdb_format::collections::HashMap;
-use slotdb_format::log::{Effect, StateKey, StoredValue};
+use slotdb_format::log::{Effect, LoggedValue, StateKey, StoredValue};
 use slotdb_format::model::InvalidInput;
 use slotdb_format::time::Timestamp;
 
 use crate::catalog::index::{DUPLICATE_ERROR, Index, UNINDEXABLE_ERROR, create_entry_value};
+use crate::load::omit_referenced_value;
 
 /// A row that the index does not omit.
 pub(super) struct IndexedRow {
@@ -33,7 +34,7 @@ pub(super) fn create_entry_effects(
     index: &Index,
     rows: Vec<IndexedRow>,
     time: Timestamp,
-    get_later_write: impl Fn(&StateKey) -> Option<Option<Record>>,
+    get_later_write: impl Fn(&StateKey) -> Option<Option<Record<LoggedValue>>>,
 ) -> Result<Vec<Effect>, InvalidInput> {
     let mut effects = Vec::with_capacity(rows.len() + 1);
     let mut owners: HashMap<Bytes, Bytes> = HashMap::default();
@@ -48,7 +49,8 @@ pub(super) fn create_entry_effects(
         }
         let entry_key = entry_key.map_err(|_| InvalidInput::new(UNINDEXABLE_ERROR))?;
         if index.is_unique {
-            let entry = get_later_write(&entry_key).map_or(stored_entry, |record| Some(record?.value));
+            let entry =
+                get_later_write(&entry_key).map_or(stored_entry, |record| Some(omit_referenced_value(record?.value)));
             let stored_owner = entry.and_then(|entry| Some(entry.get_live_value(time)?.as_bytes().clone()));
             let owner = owners.insert(entry_key.key.clone(), key.key.clone()).or(stored_owner);
             if owner.is_some_and(|owner| owner != key.key) {

@@ -4,12 +4,13 @@
 //! not applied is kept in the conflicts keyspace, for as long as a table of that name exists.
 
 use slotdb_format::ids::{IntentId, KeyspaceId};
-use slotdb_format::log::{Effect, StateKey, StoredValue};
+use slotdb_format::log::{EffectValue, LoggedValue, StateKey, StoredValue};
 use slotdb_format::model::{FailureReason, Insert, Outcome};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::stored::state::StoredConflict;
-use slotdb_format::time::Timestamp;
 
 use super::rows::{RowWrite, create_effects, is_indexed};
+use super::transaction::Commit;
 use super::view::{Stop, View};
 use super::{Decision, Sequencer};
 use crate::catalog::{Catalog, Table};
@@ -48,41 +49,43 @@ pub(super) fn evaluate_insert(
     insert: &Insert,
 ) -> Result<Decision, Deferred> {
     let (mut decision, may_be_acknowledged) = match view.catalog.get_insert_table(insert) {
-        Ok(table) => (Decision::from_result(create_row(view, table, insert))?, table.options.direct),
+        Ok(table) => (Decision::from_transaction(create_row(view, table, insert))?, table.options.direct),
         Err(error) => (Outcome::Invalid(error).into(), view.catalog.get_table(&insert.table).is_ok()),
     };
     if may_be_acknowledged && !matches!(decision.outcome, Outcome::Committed) {
         let key = StateKey { keyspace: CONFLICTS, key: create_ordered_key(view.position.0, &[]) };
-        let conflict = StoredConflict::new(view.position, intent_id, insert.clone());
-        decision.effects.push(create_effect(key, &conflict));
+        let mut conflict = StoredConflict::new(view.position, intent_id, insert.clone());
+        if !is_planted(PlantedBug::ReferenceInConflict) {
+            conflict.value = view.load_written_value(view.get_written_value(0, &insert.value))?;
+        }
+        decision.effects.push(create_effect(key, &conflict).into_logged());
     }
     Ok(decision)
 }
 
 /// An insert compares its value with a live row's. Only outside a direct table can it replace an expired row.
-pub(super) fn get_insert_need(table: &Table, insert: &Insert, time: Timestamp) -> ValueNeed {
+pub(super) fn get_insert_need(view: &View<'_, '_>, table: &Table, value: &LoggedValue) -> ValueNeed {
     if is_indexed(table) && !table.options.direct {
         ValueNeed::ALWAYS
     } else {
-        ValueNeed::if_same_size(&insert.value, time)
+        ValueNeed::if_same_size(value.get_byte_count(), view.time)
     }
 }
 
-fn create_value(insert: &Insert) -> StoredValue {
-    StoredValue::Live { value: insert.value.clone(), expires_at: None }
-}
-
-fn create_row(view: &mut View<'_, '_>, table: &Table, insert: &Insert) -> Result<Vec<Effect>, Stop> {
-    let key = table.create_row_key(&insert.key);
-    let current = view.get_written_row(&key, get_insert_need(table, insert, view.time))?;
+fn create_row(view: &mut View<'_, '_>, table: &Table, insert: &Insert) -> Result<Commit, Stop> {
+    let (key, value) = (table.create_row_key(&insert.key), view.get_written_value(0, &insert.value));
+    let current = view.get_written_row(&key, get_insert_need(view, table, &value))?;
     if let Some(record) = &current {
         let live_value = record.value.get_live_value(view.time);
-        if live_value == Some(&insert.value) {
-            return Ok(Vec::new());
+        let is_comparable = live_value.is_some_and(|live_value| live_value.get_byte_count() == value.get_byte_count())
+            && !(is_planted(PlantedBug::CompareReferences) && value.as_inline().is_err());
+        if is_comparable && live_value == Some(&view.load_written_value(value.clone())?) {
+            return Ok(Commit::default());
         } else if live_value.is_some() || table.options.direct {
             return Err(view.create_rejection(table, &key.key, FailureReason::RowExists, current));
         }
     }
-    let new = Some(create_value(insert));
-    create_effects(view, [RowWrite { table, key, old: current.map(|record| record.value), new }])
+    let new = Some(StoredValue::Live { value, expires_at: None });
+    let effects = create_effects(view, [RowWrite { table, key, old: current.map(|record| record.value), new }])?;
+    Ok(Commit { effects, results: Vec::new() })
 }

@@ -20,6 +20,7 @@ mod prepared;
 mod probe;
 mod range;
 mod range_deletion;
+mod references;
 mod rows;
 mod schema;
 mod transaction;
@@ -31,10 +32,11 @@ use std::sync::Arc;
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{IntentId, Position, Sequence};
 use slotdb_format::limits::MAX_INTENT_BYTES;
-use slotdb_format::log::{Batch, Effect, Entries, Entry, Origin, StoredOutcome, StoredVerdict};
+use slotdb_format::log::{Batch, Effect, Entries, Entry, LoggedValue, Origin, StoredOutcome, StoredVerdict};
 use slotdb_format::model::{Intent, MutationResult, Operation, Outcome, Submission};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
+use slotdb_format::wire::{EncodedSubmission, SeparatedValues};
 
 pub use self::background::BackgroundStep;
 use self::background::{BackgroundWork, find_queue_time};
@@ -44,10 +46,12 @@ use self::field_cache::FieldCache;
 use self::json_evaluator::JsonEvaluator;
 pub(crate) use self::json_evaluator::JsonMemo;
 use self::overlay::{EntryRanges, Overlay};
+pub(crate) use self::payload_hash::compute_payload_hash;
 use self::pools::Pools;
 pub(crate) use self::prepared::{EntryPreparer, PreparedEntries};
 pub use self::probe::KeyProbe;
 pub(crate) use self::probe::{KeyProber, ProbeGroup};
+use self::references::ContendedRows;
 use self::transaction::Commit;
 use self::view::{Stop, View};
 use super::keyspace::{CATALOG, RANGE_TOMBSTONES};
@@ -66,6 +70,7 @@ pub struct Sequencer {
     catalog_position: Position,
     background: BackgroundWork,
     fields: RefCell<FieldCache>,
+    contended_rows: ContendedRows,
     /// `None` in a copy.
     pools: Option<RefCell<Pools>>,
     /// The log time of the last entry appended.
@@ -74,10 +79,15 @@ pub struct Sequencer {
     inherited_position: Position,
 }
 
+/// An intent with the values that are empty in its operation, because they are in a segment.
+type ForwardedIntent<'a> = (&'a Intent, Option<&'a SeparatedValues>);
+/// The same for the last intent of a submission.
+pub(crate) type ForwardedSubmission<'a> = (&'a Submission, Option<&'a SeparatedValues>);
+
 /// The result of evaluating an intent.
 struct Decision {
     outcome: Outcome,
-    effects: Vec<Effect>,
+    effects: Vec<Effect<LoggedValue>>,
     results: Vec<MutationResult>,
     /// The first verdict of an idempotency key, which is logged instead of `outcome`.
     first_verdict: Option<StoredVerdict>,
@@ -97,6 +107,7 @@ impl Sequencer {
             catalog_position: Position(0),
             background: BackgroundWork::new(&state.head.catalog),
             fields: RefCell::default(),
+            contended_rows: ContendedRows::default(),
             pools: Some(RefCell::default()),
             last_time: state.head.time,
             inherited_position: Position(0),
@@ -111,7 +122,7 @@ impl Sequencer {
         for (_, entry) in batch.iter_entries() {
             // `append_entry` omits range tombstones, because a sequencer's queues know of their own.
             let tombstones = entry.effects.iter().filter(|effect| effect.key.keyspace == RANGE_TOMBSTONES);
-            tombstones.for_each(|effect| Arc::make_mut(&mut self.catalog).apply_effect(effect));
+            tombstones.for_each(|effect| self.apply_catalog_effect(effect));
             self.append_entry(entry, batch.time);
         }
         self.background = BackgroundWork::new(&self.catalog);
@@ -132,6 +143,28 @@ impl Sequencer {
         loaded: &LoadedRecords,
         time: Timestamp,
     ) -> Result<(), LoadRequest> {
+        self.sequence_without_budget((submission, None), probe, loaded, time)
+    }
+
+    /// As [`Self::sequence_submission`], for bytes that a node has forwarded. If their segment has expired, it appends
+    /// no entry for their last intent.
+    pub fn sequence_forwarded(
+        &mut self,
+        forwarded: &EncodedSubmission,
+        loaded: &LoadedRecords,
+        time: Timestamp,
+    ) -> Result<(), LoadRequest> {
+        let (submission, separated) = forwarded.decode_forwarded().expect("a node has validated the submission");
+        self.sequence_without_budget((&submission, separated.as_ref()), KeyProbe::default(), loaded, time)
+    }
+
+    fn sequence_without_budget(
+        &mut self,
+        submission: ForwardedSubmission<'_>,
+        probe: KeyProbe,
+        loaded: &LoadedRecords,
+        time: Timestamp,
+    ) -> Result<(), LoadRequest> {
         match self.sequence_within_budget(
             submission,
             probe,
@@ -148,15 +181,15 @@ impl Sequencer {
     /// As [`Self::sequence_submission`], but stops at the intent that exceeds `budget`.
     pub(crate) fn sequence_within_budget(
         &mut self,
-        submission: &Submission,
+        (submission, separated): ForwardedSubmission<'_>,
         probe: KeyProbe,
         loaded: &LoadedRecords,
         time: Timestamp,
         budget: &mut EvaluationBudget,
     ) -> Result<(), Deferral> {
         let (mut loader, max_open_bytes) = (Loader::new(loaded), self.get_open_bytes() + MAX_INTENT_BYTES);
-        let unfolded = submission.unfolded.iter().map(|intent| (intent, KeyProbe::default()));
-        let mut intents = unfolded.chain([(&submission.intent, probe)]);
+        let unfolded = submission.unfolded.iter().map(|intent| ((intent, None), KeyProbe::default()));
+        let mut intents = unfolded.chain([((&submission.intent, separated), probe)]);
         while let Some((intent, probe)) = intents.next() {
             if self.get_open_bytes() > max_open_bytes {
                 return Err(Deferral::Load(loader.into_request(self.state.get_checkpoint())));
@@ -166,10 +199,11 @@ impl Sequencer {
                 Err(Deferred) if budget.is_exceeded() => return Err(Deferral::OverBudget(budget.get_spent_bytes())),
                 Err(Deferred) => {
                     let mut view = self.create_view(&mut loader, time);
-                    for (intent, probe) in [(intent, probe)].into_iter().chain(intents) {
-                        view.probe = self.validate_probe(probe);
+                    for ((intent, separated), probe) in [(intent, probe)].into_iter().chain(intents) {
+                        (view.probe, view.separated) = (self.validate_probe(probe), separated);
                         request_rows(&mut view, &intent.operation);
                     }
+                    self.contended_rows.insert_rows(loader.iter_replaced_rows(), self.get_batch_time(time));
                     return Err(Deferral::Load(loader.into_request(self.state.get_checkpoint())));
                 }
             }
@@ -191,13 +225,18 @@ impl Sequencer {
     /// Appends the entry that raises the database to `version`, unless it has that version.
     pub fn raise_cluster_version(&mut self, version: ClusterVersion, time: Timestamp) {
         if self.catalog.get_cluster_version() < version {
-            self.append_entry(Entry { origin: None, effects: vec![version.to_effect()] }, time);
+            self.append_entry(Entry { origin: None, effects: vec![version.to_effect().into_logged()] }, time);
         }
     }
 
     /// Encoded size of the open batch; 0 if and only if it is empty.
     pub fn get_open_bytes(&self) -> usize {
         self.overlay.get_open_bytes()
+    }
+
+    /// The size of the values that the open batch holds by reference.
+    pub(crate) fn get_open_referenced_bytes(&self) -> usize {
+        self.overlay.get_open_referenced_bytes()
     }
 
     pub(crate) fn get_open_effect_count(&self) -> usize {
@@ -239,6 +278,7 @@ impl Sequencer {
         let checkpoint_position = state.get_checkpoint().get_position();
         if checkpoint_position > self.state.get_checkpoint().get_position() {
             self.writers.evict_idle(checkpoint_position, self.last_time);
+            self.contended_rows.remove_expired(self.last_time);
         }
         self.state = state.into();
         self.release_committed(probed_position);
@@ -252,35 +292,38 @@ impl Sequencer {
 
     fn sequence_intent(
         &mut self,
-        intent: &Intent,
+        (intent, separated): ForwardedIntent<'_>,
         probe: KeyProbe,
         loader: &mut Loader<'_>,
         time: Timestamp,
         budget: &mut EvaluationBudget,
     ) -> Result<(), Deferred> {
-        if !self.check_intent_is_new(intent.id, loader)? {
+        if separated.is_some_and(|separated| !self.may_reference(separated, time))
+            || !self.check_intent_is_new(intent.id, loader)?
+        {
             return Ok(());
         }
-        let decision = self.evaluate_within_budget(intent, probe, loader, time, budget)?;
+        let decision = self.evaluate_within_budget((intent, separated), probe, loader, time, budget)?;
         self.append_entry(decision.into_entry(intent), time);
         Ok(())
     }
 
     fn evaluate_within_budget(
         &self,
-        intent: &Intent,
+        (intent, separated): ForwardedIntent<'_>,
         probe: KeyProbe,
         loader: &mut Loader<'_>,
         time: Timestamp,
         budget: &mut EvaluationBudget,
     ) -> Result<Decision, Deferred> {
         let view = &mut self.create_view(loader, time);
-        view.probe = self.validate_probe(probe);
+        (view.probe, view.separated) = (self.validate_probe(probe), separated);
         std::mem::swap(&mut view.json, &mut budget.json);
         let decision = evaluate_intent(view, intent);
         std::mem::swap(&mut view.json, &mut budget.json);
         let decision = decision?;
-        let written_bytes = decision.effects.iter().map(Effect::get_payload_bytes).sum();
+        let written_bytes =
+            decision.effects.iter().map(|effect| effect.get_payload_bytes() - effect.get_referenced_bytes()).sum();
         if written_bytes > budget.max_written_bytes {
             budget.refused_bytes = written_bytes;
             return Err(Deferred);
@@ -306,7 +349,7 @@ impl Sequencer {
         self.writers.record_sequenced(intent_id, settled_below, self.overlay.get_next_position(), self.last_time);
     }
 
-    fn append_entry(&mut self, entry: Entry, time: Timestamp) {
+    fn append_entry(&mut self, entry: Entry<LoggedValue>, time: Timestamp) {
         self.last_time = self.get_batch_time(time);
         if let Some(Origin { intent_id, settled_below, outcome, .. }) = &entry.origin
             && !(is_planted(PlantedBug::ForgetRejection) && matches!(outcome, StoredOutcome::Rejected(_)))
@@ -318,11 +361,16 @@ impl Sequencer {
                 self.background.observe_time(keyspace, queue_time, self.overlay.get_next_position());
             }
             if effect.key.keyspace == CATALOG {
-                Arc::make_mut(&mut self.catalog).apply_effect(effect);
+                self.apply_catalog_effect(effect);
                 self.catalog_position = self.overlay.get_next_position();
             }
         }
         self.overlay.append_entry(&entry);
+    }
+
+    fn apply_catalog_effect(&mut self, effect: &Effect<LoggedValue>) {
+        let effect = effect.clone().into_inline().expect("a reserved keyspace has no reference");
+        Arc::make_mut(&mut self.catalog).apply_effect(&effect);
     }
 
     /// The log time of the last entry appended.
@@ -350,6 +398,8 @@ impl Sequencer {
             evaluated_bytes: 0,
             json: JsonEvaluator::default(),
             probe: KeyProbe::default(),
+            separated: None,
+            contended_rows: &self.contended_rows,
         }
     }
 }
@@ -390,7 +440,8 @@ fn request_rows(view: &mut View<'_, '_>, operation: &Operation) {
     match operation {
         Operation::Insert(insert) => {
             if let Ok(table) = view.catalog.get_table(&insert.table) {
-                _ = view.get_row(&table.create_row_key(&insert.key), insert::get_insert_need(table, insert, view.time));
+                let need = insert::get_insert_need(view, table, &view.get_written_value(0, &insert.value));
+                _ = view.get_row(&table.create_row_key(&insert.key), need);
             }
         }
         Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
@@ -404,7 +455,7 @@ fn request_rows(view: &mut View<'_, '_>, operation: &Operation) {
 }
 
 impl Decision {
-    fn into_entry(self, intent: &Intent) -> Entry {
+    fn into_entry(self, intent: &Intent) -> Entry<LoggedValue> {
         let Self { outcome, effects, results, first_verdict } = self;
         let first_position = first_verdict.as_ref().map(|verdict| verdict.position);
         let outcome = match first_verdict {
@@ -417,7 +468,8 @@ impl Decision {
     }
 
     fn from_result(result: Result<Vec<Effect>, Stop>) -> Result<Self, Deferred> {
-        Self::from_transaction(result.map(|effects| Commit { effects, results: Vec::new() }))
+        let convert_effects = |effects: Vec<Effect>| effects.into_iter().map(Effect::into_logged).collect();
+        Self::from_transaction(result.map(|effects| Commit { effects: convert_effects(effects), results: Vec::new() }))
     }
 
     fn from_transaction(result: Result<Commit, Stop>) -> Result<Self, Deferred> {

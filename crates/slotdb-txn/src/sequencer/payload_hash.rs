@@ -10,7 +10,7 @@ use slotdb_format::model::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-pub(super) fn compute_payload_hash(Transaction { checks, mutations, idempotency_key: _ }: &Transaction) -> [u8; 16] {
+pub(crate) fn compute_payload_hash(Transaction { checks, mutations, idempotency_key: _ }: &Transaction) -> [u8; 16] {
     let buffer = checks.iter().fold(append_value(&checks.len(), Vec::with_capacity(512)), append_check);
     let buffer = mutations.iter().fold(append_value(&mutations.len(), buffer), append_mutation);
     xxh3_128(&buffer).to_le_bytes()

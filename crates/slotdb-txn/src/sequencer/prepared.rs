@@ -9,14 +9,14 @@ use std::ops::Range;
 
 use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::log::{Entries, EntriesBuilder, Entry, InsertRef, KeyHash};
+use slotdb_format::log::{Entries, EntriesBuilder, Entry, InsertRef, KeyHash, LoggedValue};
 use slotdb_format::model::{Check, Mutation, Operation, Outcome, Submission};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 
 use super::background::find_queue_time;
 use super::field_cache::FieldCache;
-use super::{EvaluationBudget, KeyProbe, KeyProber, Sequencer};
+use super::{EvaluationBudget, ForwardedSubmission, KeyProbe, KeyProber, Sequencer};
 use crate::LoadedRecords;
 use crate::catalog::Table;
 use crate::load::Loader;
@@ -81,12 +81,12 @@ impl<'a> EntryPreparer<'a> {
     /// scans or writes over `max_bytes`, or would probably be evaluated again.
     pub fn prepare_evaluated(
         &mut self,
-        submission: &Submission,
+        submission: ForwardedSubmission<'_>,
         probe: KeyProbe,
         time: Timestamp,
         max_bytes: usize,
     ) -> Option<usize> {
-        let mutations = get_preparable_mutations(submission)?;
+        let mutations = get_preparable_mutations(submission.0)?;
         let iter_hashes = || mutations.iter().map(|mutation| KeyHash::new(KeyspaceId(0), mutation.key.as_bytes()).0);
         if iter_hashes().any(|hash| self.written_hashes.contains(&hash)) {
             return None;
@@ -153,11 +153,12 @@ impl Sequencer {
     #[inline]
     pub(crate) fn append_prepared(&mut self, prepared: &PreparedEntries, entry_index: usize, time: Timestamp) -> bool {
         let (condition, time) = (&prepared.conditions[entry_index], self.get_batch_time(time));
-        let intent = prepared.entries.get_entry(entry_index).get_intent();
-        let (intent_id, settled_below) = intent.expect("a prepared entry has an origin");
+        let entry = prepared.entries.get_entry(entry_index);
+        let (intent_id, settled_below) = entry.get_intent().expect("a prepared entry has an origin");
         let is_valid = self.has_writes_after(prepared.position, prepared.catalog_position)
             && (condition.time.is_none_or(|assumed| assumed == time) || is_planted(PlantedBug::IgnorePreparedTime))
             && !self.has_conflict(prepared, entry_index)
+            && !self.contended_rows.affects_entry(entry)
             && !self.is_writer_retired(intent_id)
             && self.writers.is_known_new(intent_id);
         if is_valid {
@@ -175,15 +176,21 @@ impl Sequencer {
     /// `None` unless the entry of `submission` would be the same at any later position.
     fn evaluate_without_position(
         &mut self,
-        submission: &Submission,
+        (submission, separated): ForwardedSubmission<'_>,
         probe: KeyProbe,
         time: Timestamp,
         max_bytes: usize,
-    ) -> Option<Entry> {
+    ) -> Option<Entry<LoggedValue>> {
+        // The entry is appended only at this log time.
+        if separated.is_some_and(|separated| !self.may_reference(separated, time)) {
+            return None;
+        }
         let (loaded, mut budget) = (LoadedRecords::default(), EvaluationBudget::new(max_bytes, max_bytes, None));
         self.overlay.record_lookups();
         let intent = &submission.intent;
-        let decision = self.evaluate_within_budget(intent, probe, &mut Loader::new(&loaded), time, &mut budget).ok()?;
+        let decision = self
+            .evaluate_within_budget((intent, separated), probe, &mut Loader::new(&loaded), time, &mut budget)
+            .ok()?;
         let has_no_position = match (&decision.outcome, &intent.operation) {
             (Outcome::Committed, _) => true,
             // A rejection may show a row that its own transaction wrote. A rejected insert is stored with its position.

@@ -15,7 +15,7 @@ use slotdb_lsm::get_successor;
 use super::rows::RowWrites;
 use super::view::{Stop, View};
 use crate::catalog::Table;
-use crate::load::{Deferred, KeyListing, ListingRequest, ValueNeed};
+use crate::load::{Deferred, KeyListing, ListingRequest, ValueNeed, omit_referenced_value};
 
 /// What finding and removing one key costs, in the bytes of the evaluation's budget.
 const KEY_EVALUATION_BYTES: usize = 256;
@@ -161,7 +161,7 @@ fn append_live_rows(
         let row = match listed_row {
             Some(row) => Ok(Some(row)),
             None => match rows.find_index(&key) {
-                Some(index) => Ok(rows.writes[index].new.clone()),
+                Some(index) => Ok(rows.writes[index].new.clone().map(omit_referenced_value)),
                 None => view.get_row(&key, ValueNeed::NEVER).map(|record| record.map(|record| record.value)),
             },
         };

@@ -4,14 +4,16 @@ use bytes::Bytes;
 use slotdb_format::block::Record;
 use slotdb_format::collections::HashMap;
 use slotdb_format::limits::MAX_INTENT_BYTES;
-use slotdb_format::log::{Effect, StateKey, StoredValue};
+use slotdb_format::log::{Effect, LoggedValue, StateKey, StoredValue};
 use slotdb_format::model::{FailureReason, InvalidInput};
+use slotdb_format::time::Timestamp;
 
 use super::json_evaluator::EntryKeys;
 use super::view::{Stop, View};
 use crate::catalog::Table;
 use crate::catalog::index::{Index, create_entry_value};
 use crate::keyspace::{create_effect, create_expiry_key};
+use crate::load::{ValueNeed, omit_referenced_value};
 
 /// Up to this many rows, a linear search finds an earlier write faster than a hash map.
 const MAX_LINEAR_SEARCH_WRITES: usize = 16;
@@ -24,7 +26,7 @@ pub(super) struct RowWrite<'a> {
     pub key: StateKey,
     /// The stored value, even if it has expired.
     pub old: Option<StoredValue>,
-    pub new: Option<StoredValue>,
+    pub new: Option<StoredValue<LoggedValue>>,
 }
 
 /// The net change of each row that a transaction's mutations have written so far.
@@ -66,8 +68,13 @@ struct UniqueEntry<'a> {
 impl RowWrite<'_> {
     /// An upper bound of the JSON that maintaining the row's index entries scans.
     pub fn get_indexing_bytes(&self) -> usize {
-        let value_bytes = self.old.iter().chain(&self.new).map(StoredValue::get_value_bytes).sum();
-        if is_indexed(self.table) { value_bytes } else { 0 }
+        let old_bytes = self.old.as_ref().map_or(0, StoredValue::get_value_bytes);
+        if is_indexed(self.table) { old_bytes + self.new.as_ref().map_or(0, StoredValue::get_value_bytes) } else { 0 }
+    }
+
+    /// The old one and the new one.
+    fn get_expiries(&self) -> [Option<Timestamp>; 2] {
+        [self.old.as_ref().and_then(StoredValue::get_expiry), self.new.as_ref().and_then(StoredValue::get_expiry)]
     }
 
     fn create_entry_value(&self) -> StoredValue {
@@ -95,30 +102,33 @@ pub(super) fn check_written_bytes(description: &str, written_bytes: usize, limit
 }
 
 /// What remains of a deleted or expired row.
-pub(super) fn create_removed_value(table: &Table) -> Option<StoredValue> {
+pub(super) fn create_removed_value<V>(table: &Table) -> Option<StoredValue<V>> {
     table.options.direct.then_some(StoredValue::Tombstone)
 }
 
 /// `writes` has each row at most once. Uniqueness is checked on the state after all of them.
-pub(super) fn create_effects<'a, Writes>(view: &mut View<'_, '_>, writes: Writes) -> Result<Vec<Effect>, Stop>
+pub(super) fn create_effects<'a, Writes>(
+    view: &mut View<'_, '_>,
+    writes: Writes,
+) -> Result<Vec<Effect<LoggedValue>>, Stop>
 where
     Writes: AsRef<[RowWrite<'a>]> + IntoIterator<Item = RowWrite<'a>>,
 {
     let rows = writes.as_ref();
-    let expiry_count =
-        rows.iter().flat_map(|row| row.old.iter().chain(&row.new)).filter_map(StoredValue::get_expiry).count();
+    let expiry_count = rows.iter().flat_map(RowWrite::get_expiries).flatten().count();
     let mut effects = Vec::with_capacity(rows.len() + expiry_count);
     if rows.iter().any(|row| is_indexed(row.table)) {
         append_index_effects(view, rows, &mut effects)?;
     }
-    for RowWrite { key, old, new, .. } in writes {
-        let [old_expiry, new_expiry] = [&old, &new].map(|value| value.as_ref().and_then(StoredValue::get_expiry));
+    for write in writes {
+        let ([old_expiry, new_expiry], RowWrite { key, old, new, .. }) = (write.get_expiries(), write);
         if old_expiry != new_expiry {
             effects.extend(old_expiry.map(|time| Effect { key: create_expiry_key(time, &key), value: None }));
-            effects.extend(new_expiry.map(|time| create_effect(create_expiry_key(time, &key), &())));
+            effects.extend(new_expiry.map(|time| create_effect(create_expiry_key(time, &key), &()).into_logged()));
         }
         if old.is_some() || new.is_some() {
-            effects.push(Effect { key, value: new });
+            let value = new.map(|new| view.select_logged_form(&key, new)).transpose()?;
+            effects.push(Effect { key, value });
         }
     }
     Ok(effects)
@@ -127,17 +137,22 @@ where
 fn append_index_effects(
     view: &mut View<'_, '_>,
     writes: &[RowWrite<'_>],
-    effects: &mut Vec<Effect>,
+    effects: &mut Vec<Effect<LoggedValue>>,
 ) -> Result<(), Stop> {
     let (mut removed, mut added, mut added_bytes) = (Vec::new(), Vec::new(), 0);
     for write in writes.iter().filter(|write| is_indexed(write.table)) {
-        let mut create_keys = |value: &Option<StoredValue>| match value {
+        let old_keys = match &write.old {
             Some(StoredValue::Live { value, .. }) => {
-                view.json.create_entry_keys(write.table, &write.key, value).map(Some)
+                Some(view.json.create_entry_keys(write.table, &write.key, value)?)
             }
-            _ => Ok(None),
+            _ => None,
         };
-        let (old_keys, new_keys) = (create_keys(&write.old)?, create_keys(&write.new)?);
+        let new_keys = match &write.new {
+            Some(StoredValue::Live { value, .. }) => {
+                Some(view.create_written_entry_keys(write.table, &write.key, value)?)
+            }
+            _ => None,
+        };
         for (index_number, index) in write.table.iter_maintained_indexes().enumerate() {
             let get_key = |keys: &Option<EntryKeys>| {
                 let key = keys.as_ref().map_or(Ok(None), |keys| keys[index_number].1.clone());
@@ -153,7 +168,8 @@ fn append_index_effects(
                 // The entry's key ends with the row's, so no other write has it.
                 effects
                     .extend(old_key.filter(|key| Some(key) != new_key.as_ref()).map(|key| Effect { key, value: None }));
-                effects.extend(new_key.map(|key| Effect { key, value: Some(write.create_entry_value()) }));
+                effects
+                    .extend(new_key.map(|key| Effect { key, value: Some(write.create_entry_value().into_logged()) }));
             }
         }
         check_effect_bytes(added_bytes)?;
@@ -166,7 +182,7 @@ fn append_unique_effects(
     writes: &[RowWrite<'_>],
     removed: Vec<UniqueEntry<'_>>,
     added: Vec<UniqueEntry<'_>>,
-    effects: &mut Vec<Effect>,
+    effects: &mut Vec<Effect<LoggedValue>>,
 ) -> Result<(), Stop> {
     // For each distinct entry key: its unexpired owner, and the effect on it so far.
     let mut entries: HashMap<&StateKey, (Option<Bytes>, Option<usize>)> = HashMap::default();
@@ -190,6 +206,7 @@ fn append_unique_effects(
         }
         let value = is_added.then(|| write.create_entry_value());
         *owner = value.as_ref().and_then(|value| get_live_owner(view, value));
+        let value = value.map(StoredValue::into_logged);
         match *effect_index {
             Some(effect_index) => effects[effect_index].value = value,
             None => {
@@ -210,8 +227,10 @@ fn create_violation(
 ) -> Stop {
     let owner_key = StateKey { keyspace: table.keyspace, key: owner.clone() };
     let record = match writes.iter().find(|other| other.key == owner_key) {
-        Some(other) => Ok(other.new.clone().map(|value| Record { version: view.position, value })),
-        None => view.get(&owner_key),
+        Some(other) => {
+            Ok(other.new.clone().map(|value| Record { version: view.position, value: omit_referenced_value(value) }))
+        }
+        None => view.get_row(&owner_key, ValueNeed::NEVER),
     };
     let reason = FailureReason::UniqueViolation { index: index.name.clone() };
     record.map_or(Stop::Deferred, |record| view.create_rejection(table, owner, reason, record))

@@ -16,7 +16,7 @@ use crate::erasure::hashing_pass::create_hashing_request;
 use crate::keyspace::{
     CATALOG, FIRST_USER_KEYSPACE, allocate_keyspace, create_effect, create_tombstone_effects, get_creation_position,
 };
-use crate::load::Deferred;
+use crate::load::{Deferred, ValueNeed};
 
 /// The most rows, and roughly the most bytes of JSON, that the entry which creates an index also indexes.
 const MAX_FIRST_STEP_ROWS: usize = 512;
@@ -123,20 +123,31 @@ fn start_build(view: &mut View<'_, '_>, table: Table, index_number: usize) -> Re
     let mut run = view.scan(table.keyspace, &Bytes::new(), MAX_FIRST_STEP_ROWS)?;
     run.truncate(MAX_FIRST_STEP_ROWS);
     let (mut is_complete, mut rows, mut step_bytes) = (run.last_key.is_none(), Vec::new(), 0);
-    let (mut row_count, mut next_key) = (0, Bytes::new());
+    let (mut row_count, mut next_key, mut load_result) = (0, Bytes::new(), Ok(()));
     for (key, record) in run.into_present_records() {
         step_bytes += key.len() + record.value.get_value_bytes() * index.paths.len();
         if step_bytes > MAX_FIRST_STEP_BYTES {
             is_complete = false;
             break;
         }
+        let row_key = StateKey { keyspace: table.keyspace, key: key.clone() };
+        let Ok(Some(record)) = view.loader.resolve_record(view.state, &row_key, Some(record), ValueNeed::ALWAYS) else {
+            // Rows that were written during the load are left to the build, since more may follow during the next.
+            if view.loader.has_loaded_values() {
+                is_complete = false;
+                break;
+            }
+            load_result = Err(Deferred);
+            continue;
+        };
         // The log must not repeat the key of a deleted row, which a purge may have passed.
         if matches!(record.value, StoredValue::Live { .. }) {
             next_key = get_successor(&key);
         }
         row_count += 1;
-        rows.extend(IndexedRow::new(index, StateKey { keyspace: table.keyspace, key }, &record.value));
+        rows.extend(IndexedRow::new(index, row_key, &record.value));
     }
+    load_result?;
     let (mut effects, status) = match create_entry_effects(index, rows, view.time, |_| None) {
         Ok(effects) => (effects, index.create_build_status((!is_complete).then_some(next_key), row_count)),
         Err(error) => (Vec::new(), IndexStatus::Failed(error.0)),

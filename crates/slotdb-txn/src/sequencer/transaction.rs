@@ -8,7 +8,7 @@ use bytes::Bytes;
 use slotdb_format::block::Record;
 use slotdb_format::collections::{HashMap, HashSet};
 use slotdb_format::limits::{MAX_EVALUATED_BYTES, MAX_INTENT_BYTES, MAX_READ_ROW_BYTES};
-use slotdb_format::log::{Effect, StateKey, StoredValue};
+use slotdb_format::log::{Effect, LoggedValue, StateKey, StoredValue};
 use slotdb_format::model::json::EditFailure;
 use slotdb_format::model::{
     Check, Condition, FailureReason, InvalidInput, Key, Mutation, MutationKind, MutationResult, Name, Outcome,
@@ -25,7 +25,7 @@ use super::rows::{
 };
 use super::view::{Stop, View};
 use crate::catalog::Table;
-use crate::load::ValueNeed;
+use crate::load::{ValueNeed, omit_referenced_value};
 
 static EMPTY_OBJECT: Value = Value::Json(Bytes::from_static(b"{}"));
 
@@ -52,8 +52,9 @@ struct Evaluation<'a> {
 }
 
 /// What a transaction that commits adds to its entry.
+#[derive(Default)]
 pub(super) struct Commit {
-    pub effects: Vec<Effect>,
+    pub effects: Vec<Effect<LoggedValue>>,
     pub results: Vec<MutationResult>,
 }
 
@@ -189,7 +190,14 @@ impl<'a> Evaluation<'a> {
             let key = table.create_row_key(&mutation.key);
             let write_index = rows.find_index(&key);
             let current = match write_index {
-                Some(index) => rows.writes[index].new.clone().map(|value| Record { version: view.position, value }),
+                Some(index) => {
+                    let resolve_value = |new: StoredValue<LoggedValue>| match is_replacement(&mutation.kind) {
+                        true => Ok(omit_referenced_value(new)),
+                        false => new.try_map_value(|value| view.load_written_value(value)),
+                    };
+                    let value = rows.writes[index].new.clone().map(resolve_value).transpose()?;
+                    value.map(|value| Record { version: view.position, value })
+                }
                 None => {
                     let need = self.get_mutation_need(table, mutation_index, view.time);
                     self.read_mutated_row(view, &key, need)?
@@ -286,7 +294,7 @@ impl<'a> Evaluation<'a> {
         table: &Table,
         mutation_index: usize,
         current: Option<&Record>,
-    ) -> Result<Option<StoredValue>, Stop> {
+    ) -> Result<Option<StoredValue<LoggedValue>>, Stop> {
         let Mutation { key, kind, .. } = &self.mutations[mutation_index];
         let reject =
             |view: &View<'_, '_>, reason| Err(view.create_rejection(table, key.as_bytes(), reason, current.cloned()));
@@ -295,9 +303,11 @@ impl<'a> Evaluation<'a> {
             (MutationKind::Create { .. } | MutationKind::CreateUntil { .. }, Some(_)) => {
                 return reject(view, FailureReason::RowExists);
             }
-            (MutationKind::CreateUntil { value, expires_at }, None) => (value.clone(), Some(*expires_at)),
+            (MutationKind::CreateUntil { value, expires_at }, None) => {
+                (view.get_written_value(mutation_index, value), Some(*expires_at))
+            }
             (MutationKind::Create { value, ttl_ms } | MutationKind::Put { value, ttl_ms }, _) => {
-                (value.clone(), view.compute_expiry(*ttl_ms))
+                (view.get_written_value(mutation_index, value), view.compute_expiry(*ttl_ms))
             }
             (MutationKind::Allocate(_) | MutationKind::DeleteRange(_), _) => unreachable!("the mutation names no row"),
             (MutationKind::Delete, _) => return Ok(create_removed_value(table)),
@@ -305,9 +315,12 @@ impl<'a> Evaluation<'a> {
                 return reject(view, FailureReason::RowAbsent);
             }
             (MutationKind::Replace { value }, Some(_)) => {
-                (value.clone(), current.and_then(|record| record.value.get_expiry()))
+                (view.get_written_value(mutation_index, value), current.and_then(|record| record.value.get_expiry()))
             }
-            (MutationKind::SetExpiry { ttl_ms }, Some(value)) => (value.clone(), view.compute_expiry(*ttl_ms)),
+            (MutationKind::SetExpiry { ttl_ms }, Some(value)) => {
+                let planted = view.copy_planted_reference(|| table.create_row_key(key));
+                (planted.unwrap_or_else(|| value.clone().into()), view.compute_expiry(*ttl_ms))
+            }
             (MutationKind::Update(_) | MutationKind::Increment { .. }, _) => {
                 let value = self.apply_edits(view, table, mutation_index, live_value.unwrap_or(&EMPTY_OBJECT))?;
                 match self.edit_failure.take_if(|(failed_index, _)| *failed_index == mutation_index) {
@@ -315,7 +328,7 @@ impl<'a> Evaluation<'a> {
                     Some((_, EditFailure::Invalid(problem))) => {
                         return Err(InvalidInput(format!("row {key} of table {:?}: {problem}", table.name)).into());
                     }
-                    None => (value, live_value.and(current).and_then(|record| record.value.get_expiry())),
+                    None => (value.into(), live_value.and(current).and_then(|record| record.value.get_expiry())),
                 }
             }
         };

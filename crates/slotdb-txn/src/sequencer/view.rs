@@ -11,6 +11,7 @@ use slotdb_format::log::StateKey;
 use slotdb_format::model::{FailedCheck, FailureReason, InvalidInput, Key, KeyRange, Outcome, Value};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
+use slotdb_format::wire::SeparatedValues;
 use slotdb_lsm::{Run, ScanRequest};
 
 use super::KeyProbe;
@@ -18,6 +19,7 @@ use super::field_cache::FieldCache;
 use super::json_evaluator::JsonEvaluator;
 use super::overlay::Overlay;
 use super::pools::Pools;
+use super::references::ContendedRows;
 use crate::catalog::Table;
 use crate::load::{Deferred, Loader, ValueNeed};
 use crate::{Catalog, StateView};
@@ -43,6 +45,9 @@ pub(super) struct View<'a, 'b> {
     pub json: JsonEvaluator,
     /// Of the rows that the intent writes.
     pub probe: KeyProbe,
+    /// The values that are empty in the intent's operation. Read each through [`Self::get_written_value`].
+    pub separated: Option<&'a SeparatedValues>,
+    pub contended_rows: &'a ContendedRows,
 }
 
 /// Why an evaluation ended without effects.
@@ -72,7 +77,7 @@ impl View<'_, '_> {
     /// Like [`Self::get`], but the record may lack its value unless `need` applies.
     pub fn get_row(&mut self, key: &StateKey, need: ValueNeed) -> Result<Option<Record>, Deferred> {
         match self.overlay.get(key.keyspace, &key.key) {
-            Some(write) => Ok(write.to_record()),
+            Some(write) => self.loader.resolve_record(self.state, key, write.to_record(), need),
             None => self.state.get_record(key, need, self.loader),
         }
     }
@@ -83,7 +88,7 @@ impl View<'_, '_> {
             return self.get_row(key, need);
         };
         if let Some(write) = self.overlay.get(key.keyspace, &key.key) {
-            Ok(write.to_record())
+            self.loader.resolve_record(self.state, key, write.to_record(), need)
         } else if absent_at >= self.overlay.get_released_position() || is_planted(PlantedBug::TrustStaleProbe) {
             debug_assert!(
                 !matches!(self.state.get_record(key, ValueNeed::NEVER, self.loader), Ok(Some(_))),
@@ -91,7 +96,7 @@ impl View<'_, '_> {
             );
             Ok(None)
         } else if absent_at >= self.state.get_checkpoint().get_position() {
-            Ok(self.state.head.get_shared_from_memory(key).flatten())
+            self.loader.resolve_record(self.state, key, self.state.head.get_shared_from_memory(key).flatten(), need)
         } else {
             self.state.get_record(key, need, self.loader)
         }

@@ -82,6 +82,11 @@ impl SealedLayer {
         self.layer.get_memory_bytes() + self.batch_index_bytes
     }
 
+    /// Size of the values that the layer holds by reference.
+    pub fn get_referenced_bytes(&self) -> usize {
+        self.layer.get_referenced_bytes()
+    }
+
     /// Those that [`crate::State::apply_committed`] has applied.
     pub fn get_batches(&self) -> &[CommittedBatch] {
         &self.batches
@@ -171,7 +176,7 @@ fn erase_logged_copies(batches: &[LayerBatch], catalog: &Catalog, expired_keys: 
                 true => Some(None),
                 false => erase_copies(catalog, key, version, &stored),
             };
-            match effect.to_value(None).and_then(erase_record) {
+            match effect.to_inline_effect().value.and_then(erase_record) {
                 Some(value) => records.insert(key, value.map(|value| Record { version, value })),
                 None => records.remove(&key),
             };

@@ -11,6 +11,7 @@ use slotdb_format::log::{Batch, CommittedBatch, LogCursor};
 use slotdb_format::model::{Insert, InvalidInput};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::Layer;
+use slotdb_lsm::segments::{NoSegments, SegmentReader};
 
 use super::snapshot::LayerStack;
 use crate::keyspace::CONFLICTS;
@@ -49,7 +50,7 @@ impl State {
     pub fn new(checkpoint: Checkpoint) -> Self {
         let (position, time) = (checkpoint.get_position(), checkpoint.cursor.head.time);
         let catalog = checkpoint.catalog.clone();
-        let stack = Arc::new(LayerStack { checkpoint, layers: vec![Arc::new(Layer::new(position, 0))] });
+        let stack = LayerStack::new(checkpoint, vec![Arc::new(Layer::new(position, 0))], Arc::new(NoSegments));
         Self {
             catalogs: [(position, catalog.clone())].into(),
             view: StateView {
@@ -64,6 +65,21 @@ impl State {
             writers: WriterRecords::default(),
             conflict_count: 0,
         }
+    }
+
+    /// Until this is called, reading a value that a batch holds by reference fails.
+    pub fn set_segment_reader(&mut self, segments: Arc<dyn SegmentReader>) {
+        let LayerStack { checkpoint, layers, .. } = &*self.view.head.stack;
+        self.view.head.stack = LayerStack::new(checkpoint.clone(), layers.clone(), segments);
+    }
+
+    pub fn get_segment_reader(&self) -> &Arc<dyn SegmentReader> {
+        self.view.head.get_segment_reader()
+    }
+
+    /// See [`Snapshot::has_missing_segment`].
+    pub fn has_missing_segment(&self) -> bool {
+        self.view.head.has_missing_segment()
     }
 
     pub fn get_position(&self) -> Position {
@@ -87,6 +103,15 @@ impl State {
     /// Size of the layer that `apply_batch` is filling.
     pub fn get_unsealed_bytes(&self) -> usize {
         self.view.get_unsealed_layer().get_memory_bytes()
+    }
+
+    /// Size of the values that the layers of [`Self::get_memory_bytes`] hold by reference.
+    pub fn get_referenced_bytes(&self) -> usize {
+        self.view.head.stack.layers.iter().map(|layer| layer.get_referenced_bytes()).sum()
+    }
+
+    pub fn get_unsealed_referenced_bytes(&self) -> usize {
+        self.view.get_unsealed_layer().get_referenced_bytes()
     }
 
     /// Conflicts applied since this value was created.
@@ -116,7 +141,7 @@ impl State {
             self.conflict_count += u64::from(location.keyspace == CONFLICTS);
             if Catalog::is_stored_in(location.keyspace) {
                 let position = batch.first_position + u64::from(location.entry_index);
-                let effect = &batch.entries.get_effect(effect_index).to_effect();
+                let effect = &batch.entries.get_effect(effect_index).to_inline_effect();
                 self.catalogs.pop_back_if(|(first_position, _)| *first_position == position);
                 Arc::make_mut(&mut self.view.head.catalog).apply_effect(effect);
                 self.catalogs.push_back((position, self.view.head.catalog.clone()));
@@ -262,7 +287,13 @@ impl State {
         self.sealed_bytes = self.view.sealed_layers.iter().map(|sealed| sealed.get_memory_bytes()).sum();
         let sealed_layers = self.view.sealed_layers.iter().rev().map(|sealed| sealed.layer.clone());
         let layers = std::iter::once(unsealed_layer).chain(sealed_layers).collect();
-        std::mem::replace(&mut self.view.head.stack, Arc::new(LayerStack { checkpoint, layers }))
+        let stack = match checkpoint.get_position() == self.get_checkpoint().get_position()
+            && Arc::ptr_eq(&checkpoint.reader, &self.get_checkpoint().reader)
+        {
+            true => Arc::new(LayerStack { checkpoint, layers, values: self.view.head.stack.values.clone() }),
+            false => LayerStack::new(checkpoint, layers, self.get_segment_reader().clone()),
+        };
+        std::mem::replace(&mut self.view.head.stack, stack)
     }
 
     fn release_retired_layers(&mut self) -> Vec<Arc<SealedLayer>> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::log::{Batch, LogHead};
 use slotdb_lsm::Layer;
+use slotdb_lsm::segments::NoSegments;
 
 use crate::state::snapshot::LayerStack;
 use crate::{Catalog, Checkpoint, Snapshot};
@@ -23,7 +24,7 @@ impl PartialState {
         Self { layer: Arc::new(Layer::new(checkpoint.get_position(), 0)), checkpoint, batch_count: 0 }
     }
 
-    /// Copies the entries of `batch` that write a key for which `is_needed` holds. Batches are in log order.
+    /// Copies the entries of `batch` that write a key for which `is_needed` holds. Batches are in log order, and inlined.
     pub fn apply_entries(&mut self, batch: &Batch, is_needed: impl Fn(KeyspaceId, &[u8]) -> bool) {
         let (entries, mut indexes) = (&batch.entries, Vec::new());
         for (effect_index, location) in entries.get_effect_locations().iter().enumerate() {
@@ -46,7 +47,7 @@ impl PartialState {
 
     /// The snapshot at `head`, which has `catalog`. It is right only for the needed keys.
     pub fn to_snapshot(&self, head: LogHead, catalog: Arc<Catalog>) -> Snapshot {
-        let stack = Arc::new(LayerStack { checkpoint: self.checkpoint.clone(), layers: vec![self.layer.clone()] });
+        let stack = LayerStack::new(self.checkpoint.clone(), vec![self.layer.clone()], Arc::new(NoSegments));
         Snapshot { stack, catalog, position: head.position, time: head.time }
     }
 }

@@ -9,11 +9,14 @@ use futures::executor::block_on;
 use futures::future::{BoxFuture, ready};
 use slotdb_format::block::{BlockSlice, Record, RowBlock};
 use slotdb_format::codec::{decode_value, encode_value};
-use slotdb_format::ids::{IntentId, KeyspaceId, Position, Sequence, WriterId};
+use slotdb_format::ids::{IntentId, KeyspaceId, NodeId, Position, Sequence, WriterId};
 use slotdb_format::log::{Batch, Entry, LogCursor, LogHead, StateKey};
 use slotdb_format::model::*;
+use slotdb_format::segment::SegmentName;
 use slotdb_format::time::Timestamp;
-use slotdb_format::wire::RequestError;
+use slotdb_format::wire::{EncodedSubmission, RequestError};
+use slotdb_lsm::segments::{MemorySegments, SegmentReader};
+use slotdb_lsm::table::ReadPriority;
 use slotdb_lsm::{BaseReader, LoadError, ScanRequest};
 use slotdb_txn::*;
 
@@ -101,6 +104,11 @@ pub struct TestDatabase {
     pub committed: Vec<Arc<Batch>>,
     pub base: UncachedBase,
     pub load_count: usize,
+    pub segments: Arc<MemorySegments>,
+    /// If set, values of at least this size are submitted in segments.
+    pub min_separated_bytes: Option<usize>,
+    segment_count: u64,
+    /// Applies the batches with their values inline.
     follower: State,
     next_sequence: Sequence,
 }
@@ -108,8 +116,13 @@ pub struct TestDatabase {
 impl TestDatabase {
     /// Has the tables `seats` and, with the direct option, `orders`.
     pub fn new() -> Self {
-        let state = State::new(Checkpoint::empty_at_latest_version());
+        let (mut state, segments) =
+            (State::new(Checkpoint::empty_at_latest_version()), Arc::<MemorySegments>::default());
+        state.set_segment_reader(segments.clone());
         let mut database = Self {
+            segments,
+            min_separated_bytes: None,
+            segment_count: 0,
             sequencer: Sequencer::new(&state),
             state,
             time: Timestamp(1000),
@@ -159,9 +172,41 @@ impl TestDatabase {
     pub fn sequence(&mut self, unfolded: Vec<Intent>, intent: &Intent) {
         let submission = Submission { unfolded, intent: intent.clone() };
         submission.validate().unwrap();
-        self.run_with_loads(|this, loaded| {
-            this.sequencer.sequence_submission(&submission, KeyProbe::default(), loaded, this.time)
-        });
+        let forwarded = self.separate_values(&submission);
+        self.sequence_forwarded(&forwarded);
+    }
+
+    /// `submission` as its node forwards it, after the PUT of a segment if `min_separated_bytes` calls for one.
+    pub fn separate_values(&mut self, submission: &Submission) -> EncodedSubmission {
+        let encoded = EncodedSubmission::from(submission);
+        let Some(min_bytes) = self.min_separated_bytes else { return encoded };
+        let segment = build_segment(self.state.get_catalog(), std::slice::from_ref(&encoded), min_bytes);
+        let Some(separated) = &segment.submissions[0] else { return encoded };
+        self.segment_count += 1;
+        let name = SegmentName::new(self.time, NodeId(1), self.segment_count);
+        self.segments.objects.lock().insert(name, segment.object);
+        separated.to_encoded(name)
+    }
+
+    pub fn sequence_forwarded(&mut self, forwarded: &EncodedSubmission) {
+        self.run_with_loads(|this, loaded| this.sequencer.sequence_forwarded(forwarded, loaded, this.time));
+    }
+
+    /// Deletes the segments of the batches that the newest checkpoint covers, as if they had expired.
+    pub fn collect_segments(&mut self) {
+        let position = self.follower.get_checkpoint().cursor.head.position;
+        for batch in self.committed.iter().filter(|batch| batch.get_last_position() <= position) {
+            batch
+                .entries
+                .iter_references()
+                .for_each(|reference| _ = self.segments.objects.lock().remove(&reference.segment));
+        }
+    }
+
+    fn inline_batch(&self, batch: &Arc<Batch>) -> Arc<Batch> {
+        let references = Vec::from_iter(batch.entries.iter_references());
+        let values = block_on(self.segments.read_values(&references, ReadPriority::Background)).unwrap();
+        Arc::new(Batch { entries: batch.entries.inline_values(&mut values.into_iter()), ..**batch })
     }
 
     pub fn get_status(&mut self, intent_id: IntentId) -> IntentStatus {
@@ -209,7 +254,7 @@ impl TestDatabase {
     pub fn commit_batch(&mut self) {
         if let Some(batch) = self.uncommitted.pop_front() {
             self.state.apply_batch(&batch);
-            self.follower.apply_batch(&batch);
+            self.follower.apply_batch(&self.inline_batch(&batch));
             self.sequencer.advance_state(self.state.get_view(), None);
             self.committed.push(batch);
         }
@@ -233,6 +278,10 @@ impl TestDatabase {
 
     /// Writes a checkpoint from one node's sealed layers. Only the follower installs it.
     pub fn write_checkpoint(&mut self, is_leader: bool) {
+        if is_leader && self.state.get_referenced_bytes() > 0 {
+            self.seal_layers(false);
+            return self.write_checkpoint(false);
+        }
         let layers = if is_leader { &self.state } else { &self.follower }.get_sealed_layers();
         let base = self.follower.get_checkpoint();
         let is_newer = |layer: &&Arc<SealedLayer>| layer.get_cursor().head.position > base.cursor.head.position;
@@ -257,6 +306,7 @@ impl TestDatabase {
     /// Replaces the leader with a node that opens the newest checkpoint. Uncommitted entries are lost.
     pub fn replace_leader(&mut self) {
         self.state = State::new(self.follower.get_checkpoint().clone());
+        self.state.set_segment_reader(self.segments.clone());
         let checkpoint_position = self.state.get_position();
         for batch in self.committed.iter().filter(|batch| batch.first_position > checkpoint_position) {
             self.state.apply_batch(batch);

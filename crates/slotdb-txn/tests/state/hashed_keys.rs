@@ -182,7 +182,7 @@ fn a_purge_of_an_earlier_release_hashes_no_key_and_delays_no_expiry() {
     let position = database.state.get_position();
     database.submit(Operation::Purge { position: Some(position) });
     database.close_batch();
-    let (_, Entry { mut effects, .. }) = database.uncommitted[0].iter_entries().next().unwrap();
+    let (_, Entry { mut effects, .. }) = database.uncommitted[0].iter_inline_entries().next().unwrap();
     effects.retain(|effect| effect.key.keyspace != KEY_HASHING);
     database.commit_entry(Entry { origin: None, effects });
     write_checkpoints(&mut database, 3);

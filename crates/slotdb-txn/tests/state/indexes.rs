@@ -260,7 +260,7 @@ fn commit_format_1_index(database: &mut TestDatabase, is_unique: bool, status: &
     database.submit(create_index("seats", "n", is_unique));
     database.close_batch();
     let batch = database.uncommitted.pop_back().unwrap();
-    let mut entry = batch.entries.get_entry(0).to_entry();
+    let mut entry = batch.entries.get_entry(0).to_entry().into_inline().unwrap();
     entry.effects.retain(|effect| effect.key.key == "seats");
     let Some(StoredValue::Live { value, .. }) = &mut entry.effects[0].value else { panic!("expected a table") };
     // The only path and `is_unique` precede the status. No obsolete keyspace follows it.
@@ -350,7 +350,7 @@ fn the_entries_that_format_1_left_of_a_failed_build_are_deleted() {
     let keyspaces = database.collect_user_keyspaces();
     database.submit(create_index("seats", "n", true));
     database.close_batch();
-    let mut entry = database.uncommitted.pop_back().unwrap().entries.get_entry(0).to_entry();
+    let mut entry = database.uncommitted.pop_back().unwrap().entries.get_entry(0).to_entry().into_inline().unwrap();
     let index_keyspace = u8::try_from(entry.effects[0].key.keyspace.0).unwrap();
     let Some(StoredValue::Live { value, .. }) = &mut entry.effects[1].value else { panic!("expected a table") };
     // The table ends with the index's status and no obsolete keyspace. Now the build has failed, and there is one.

@@ -17,6 +17,7 @@ mod random_histories;
 mod range_deletion;
 mod ranges;
 mod reads;
+mod references;
 mod retirement;
 mod rows;
 mod scans;

@@ -16,7 +16,16 @@ use crate::steps::{Step, generate_step};
 proptest! {
     #[test]
     fn verdicts_and_reads_match_the_model(steps in vec(generate_step(), 1..300)) {
-        run_history(steps);
+        run_history(steps, None);
+    }
+
+    /// A threshold of 1 separates every value, and the others some.
+    #[test]
+    fn verdicts_and_reads_match_the_model_with_segments(
+        steps in vec(generate_step(), 1..300),
+        min_separated_bytes in prop_oneof![Just(1), 8..24usize],
+    ) {
+        run_history(steps, Some(min_separated_bytes));
     }
 }
 
@@ -26,17 +35,24 @@ fn the_model_detects_planted_bugs() {
     use proptest::strategy::ValueTree;
     use slotdb_format::planted_bugs::{PlantedBug, set_planted_bug};
 
-    for bug in [PlantedBug::DeduplicateByWatermark, PlantedBug::ForgetRejection] {
+    for (bug, min_separated_bytes) in [
+        (PlantedBug::DeduplicateByWatermark, None),
+        (PlantedBug::ForgetRejection, None),
+        (PlantedBug::ReferenceInConflict, Some(1)),
+        (PlantedBug::IgnoreOwnCheckpoint, Some(1)),
+    ] {
         set_planted_bug(Some(bug));
         let mut runner = proptest::test_runner::TestRunner::deterministic();
         let mut histories = (0..50).map(|_| vec(generate_step(), 300).new_tree(&mut runner).unwrap().current());
-        let is_detected = histories.any(|steps| std::panic::catch_unwind(|| run_history(steps)).is_err());
+        let is_detected =
+            histories.any(|steps| std::panic::catch_unwind(|| run_history(steps, min_separated_bytes)).is_err());
         assert!(is_detected, "{bug:?} was not detected");
     }
 }
 
-fn run_history(steps: Vec<Step>) {
+fn run_history(steps: Vec<Step>, min_separated_bytes: Option<usize>) {
     let mut database = TestDatabase::new();
+    database.min_separated_bytes = min_separated_bytes;
     let position = database.commit(create_index("seats", "u", true));
     let mut states = vec![ModelState::default(); position.0 as usize + 1];
     (states[position.0 as usize].position, states[position.0 as usize].time) = (position, database.time);
@@ -86,7 +102,10 @@ impl History {
             }
             Step::SealLayer { is_leader } => self.database.seal_layers(is_leader),
             Step::WriteCheckpoint { is_leader } => self.database.write_checkpoint(is_leader),
-            Step::InstallCheckpoint => self.database.install_checkpoint(),
+            Step::InstallCheckpoint => {
+                self.database.install_checkpoint();
+                self.database.collect_segments();
+            }
             Step::AdvanceTime { duration_ms } => self.database.time.0 += duration_ms,
             Step::RunBackgroundWork => self.database.run_background_step(),
             Step::ReplaceLeader => {
@@ -103,7 +122,9 @@ impl History {
             }
             Step::Read { query, unfolded } => {
                 self.check_query(&self.database.state.get_snapshot(), &query, &unfolded);
-                self.check_query(&self.held_snapshot, &query, &unfolded);
+                if !self.has_lost_segment(&query, &unfolded) {
+                    self.check_query(&self.held_snapshot, &query, &unfolded);
+                }
                 self.check_write_summary(&query);
             }
         }
@@ -188,6 +209,15 @@ impl History {
             status => status,
         };
         assert_eq!(status, self.states[self.database.state.get_position().0 as usize].get_status(intent_id));
+    }
+
+    /// Whether the held snapshot, whose checkpoint may be old, fails to answer because a segment has been collected.
+    fn has_lost_segment(&self, query: &Query, unfolded: &[Insert]) -> bool {
+        let has_failed = match query {
+            Query::Scan { .. } => scan_all_pages(&self.held_snapshot, query.clone(), unfolded).is_err(),
+            _ => block_on(self.held_snapshot.execute_query(query, unfolded)).is_err(),
+        };
+        has_failed && self.held_snapshot.has_missing_segment()
     }
 
     fn check_query(&self, snapshot: &Snapshot, query: &Query, unfolded: &[Insert]) {

@@ -291,7 +291,7 @@ impl Oracle {
         let start_times = origins.filter_map(|origin| Some(self.intents.get(&origin.intent_id)?.started_at));
         self.time_model.record_batch(self.now, batch.time, start_times.max().unwrap_or_default())?;
         self.batches.push(CommittedBatch { header, batch: batch.clone() });
-        for (position, entry) in batch.iter_entries() {
+        for (position, entry) in batch.iter_inline_entries() {
             self.evaluator.tables.times.push(batch.time);
             self.removals.record_entry(position, &entry);
             rejections::check_no_row_copy(position, &entry)?;

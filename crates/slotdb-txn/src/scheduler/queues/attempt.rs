@@ -153,7 +153,7 @@ impl Queues {
         let time = self.get_next_batch_time(sequencer);
         let was_row_unwritten = find_row_write(&queued, sequencer) == Some(false);
         let (result, time_cost) = self.clock.measure_cost(|| {
-            sequencer.sequence_within_budget(&queued.submission, queued.probe, &queued.loaded, time, &mut budget)
+            sequencer.sequence_within_budget(queued.as_forwarded(), queued.probe, &queued.loaded, time, &mut budget)
         });
         let log_cost =
             sequencer.get_open_bytes() - open_bytes + (sequencer.get_open_effect_count() - effect_count) * EFFECT_COST;
@@ -162,6 +162,10 @@ impl Queues {
         queued.write_cost = queued.write_cost.max(budget.refused_bytes);
         match result {
             Ok(()) => {
+                // A copy with a newer segment may have been merged into one that has waited until its own expired.
+                if queued.separated.as_ref().is_some_and(|separated| !sequencer.may_reference(separated, time)) {
+                    self.backlog.request_resend(&queued);
+                }
                 if was_row_unwritten && find_row_write(&queued, sequencer) == Some(true) {
                     self.progress.created.extend(queued.inbox_name.map(|name| (name, queued.submission.intent.id)));
                 }
@@ -232,7 +236,7 @@ impl Queues {
         let ((copy, copy_cost), time, clock) =
             (self.clock.measure_cost(|| sequencer.create_copy()), self.get_time(), self.clock.clone());
         self.outputs.push_back(SchedulerOutput::Compute(Job::new(move || {
-            let (result, cost) = clock.measure_cost(|| copy.fill_memo(&queued.submission, &queued.loaded, time));
+            let (result, cost) = clock.measure_cost(|| copy.fill_memo(queued.as_forwarded(), &queued.loaded, time));
             JobResult::Completion(Completion(Completed::Evaluated { queued, result, cost }))
         })));
         copy_cost

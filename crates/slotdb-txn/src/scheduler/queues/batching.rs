@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use slotdb_format::limits::MAX_INTENT_BYTES;
+use slotdb_format::segment::MAX_REFERENCED_BYTES;
 use slotdb_format::time::{Instant, Timestamp};
 
 use super::Queues;
@@ -50,7 +52,15 @@ impl Queues {
     }
 
     pub(super) fn has_batch_capacity(&self, sequencer: &Sequencer) -> bool {
-        sequencer.get_open_bytes() < MAX_BATCH_BYTES && self.is_recent(sequencer.get_batch_time(self.get_time()))
+        sequencer.get_open_bytes() < MAX_BATCH_BYTES
+            && self.may_reference_more(sequencer)
+            && self.is_recent(sequencer.get_batch_time(self.get_time()))
+    }
+
+    /// Whether the open batch stays within its limit after any further intent.
+    #[inline]
+    pub(super) fn may_reference_more(&self, sequencer: &Sequencer) -> bool {
+        sequencer.get_open_referenced_bytes() + MAX_INTENT_BYTES <= MAX_REFERENCED_BYTES
     }
 
     fn is_recent(&self, batch_time: Timestamp) -> bool {

@@ -269,7 +269,7 @@ impl Queues {
 
     fn run_base_turn(&mut self, now: Instant, sequencer: &mut Sequencer) -> usize {
         let mut cost = 0;
-        while cost < BASE_TURN_COST {
+        while cost < BASE_TURN_COST && self.may_reference_more(sequencer) {
             cost += if let Some(queued) = self.released.pop_front() {
                 self.start_released(now, queued, sequencer)
             } else if let Some(queued) = self.classes.pop_submission(CostClass::BASE) {
@@ -323,9 +323,8 @@ impl Queues {
         }
         let (mut queued, probe) = match group.sources[item_index] {
             (Source::Encoded, probe) => {
-                let submission = &group.submissions[item_index].0;
-                let decoded = submission.decode().expect("a prepared submission decodes");
-                (Box::new(QueuedSubmission::new(decoded, submission, None, group.received_at)), probe)
+                let queued = QueuedSubmission::decode(&group.submissions[item_index].0, None, group.received_at);
+                (queued.expect("a prepared submission decodes"), probe)
             }
             (Source::Decoded(ref mut queued), probe) => (queued.take().expect("an item runs once"), probe),
             (Source::Ignored { inbox_name }, _) => {

@@ -69,7 +69,7 @@ impl BackgroundWork {
 }
 
 /// The keyspace and the time of the key that `effect` adds to a queue, if it does.
-pub(super) fn find_queue_time(Effect { key, value }: &Effect) -> Option<(KeyspaceId, Timestamp)> {
+pub(super) fn find_queue_time<V>(Effect { key, value }: &Effect<V>) -> Option<(KeyspaceId, Timestamp)> {
     let is_queued = value.is_some() && matches!(key.keyspace, EXPIRIES | IDEMPOTENCY_KEY_TIMES);
     is_queued.then(|| (key.keyspace, get_key_time(&key.key)))
 }
@@ -204,7 +204,10 @@ impl Sequencer {
 
     fn append_effects(&mut self, effects: Vec<Effect>, time: Timestamp) {
         if !effects.is_empty() {
-            self.append_entry(Entry { origin: None, effects }, time);
+            self.append_entry(
+                Entry { origin: None, effects: effects.into_iter().map(Effect::into_logged).collect() },
+                time,
+            );
         }
     }
 }

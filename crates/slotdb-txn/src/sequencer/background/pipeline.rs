@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::channel::oneshot;
 use slotdb_format::block::Record;
 use slotdb_format::ids::Position;
-use slotdb_format::log::StateKey;
+use slotdb_format::log::{LoggedValue, StateKey};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::{KeyHash, Layer, LoadError};
@@ -174,7 +174,7 @@ impl LaterWrites<'_> {
     ///
     /// A removal has no version, so one from earlier in the same layer is returned too. The key was
     /// then absent at `self.position`, and still is.
-    pub fn get_write(&self, key: &StateKey) -> Option<Option<Record>> {
+    pub fn get_write(&self, key: &StateKey) -> Option<Option<Record<LoggedValue>>> {
         if is_planted(PlantedBug::IgnoreLaterWrites) {
             return None;
         }

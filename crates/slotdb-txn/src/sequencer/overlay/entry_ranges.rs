@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use slotdb_format::log::{EffectLocation, EffectRef, Entries, EntriesBuilder, Entry};
+use slotdb_format::log::{EffectLocation, EffectRef, Entries, EntriesBuilder, Entry, LoggedValue};
 
 #[derive(Clone, Default)]
 pub(crate) struct EntryRanges {
@@ -15,6 +15,7 @@ pub(crate) struct EntryRanges {
     entry_count: usize,
     effect_count: usize,
     byte_count: usize,
+    referenced_bytes: usize,
 }
 
 #[derive(Clone)]
@@ -50,9 +51,14 @@ impl EntryRanges {
         self.byte_count
     }
 
-    pub(super) fn append_entry(&mut self, entry: &Entry) {
+    pub(super) fn get_referenced_bytes(&self) -> usize {
+        self.referenced_bytes
+    }
+
+    pub(super) fn append_entry(&mut self, entry: &Entry<LoggedValue>) {
         let entry_index = self.own.len();
         self.own.append(entry);
+        self.referenced_bytes += self.own.get_entry(entry_index).get_referenced_bytes();
         let (effects, bytes) = (self.own.get_effect_indexes(entry_index), self.own.get_byte_range(entry_index));
         self.extend_ranges(None, entry_index, effects, bytes.len());
     }
@@ -62,6 +68,7 @@ impl EntryRanges {
         if !self.shared.last().is_some_and(|last| std::ptr::eq(&**last, &**source)) {
             self.shared.push(source.clone());
         }
+        self.referenced_bytes += source.get_entry(entry_index).get_referenced_bytes();
         let (effects, bytes) = (source.get_effect_indexes(entry_index), source.get_byte_range(entry_index));
         self.extend_ranges(Some(self.shared.len() - 1), entry_index, effects, bytes.len());
     }

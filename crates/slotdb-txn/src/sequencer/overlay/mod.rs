@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use slotdb_format::block::Record;
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::log::{EffectLocation, EffectRef, Entries, Entry, KeyHash, StoredValue};
+use slotdb_format::log::{EffectLocation, EffectRef, Entries, Entry, KeyHash, LoggedValue, StoredValue};
 use slotdb_format::model::KeyRange;
 use slotdb_format::time::Timestamp;
 
@@ -44,7 +44,7 @@ struct RecentEntries {
     open_start: BatchStart,
     open: EntryRanges,
     /// By effect number.
-    large_values: BTreeMap<u64, StoredValue>,
+    large_values: BTreeMap<u64, StoredValue<LoggedValue>>,
 }
 
 #[derive(Clone, Copy)]
@@ -57,7 +57,7 @@ struct BatchStart {
 pub(super) struct Write<'a> {
     pub position: Position,
     effect: EffectRef<'a>,
-    large_value: Option<&'a StoredValue>,
+    large_value: Option<&'a StoredValue<LoggedValue>>,
 }
 
 impl Overlay {
@@ -91,10 +91,15 @@ impl Overlay {
         self.entries.open.get_effect_count()
     }
 
-    pub fn append_entry(&mut self, entry: &Entry) {
+    pub fn get_open_referenced_bytes(&self) -> usize {
+        self.entries.open.get_referenced_bytes()
+    }
+
+    pub fn append_entry(&mut self, entry: &Entry<LoggedValue>) {
         let first_index = self.get_open_effect_count();
         for (effect_number, effect) in (self.entries.get_end().effect_number..).zip(&entry.effects) {
             if let Some(value) = effect.value.as_ref().filter(|value| value.get_value_bytes() >= MIN_LARGE_VALUE_BYTES)
+                && value.get_reference().is_none()
             {
                 self.entries.large_values.insert(effect_number, value.clone());
             }
@@ -309,10 +314,10 @@ impl RecentEntries {
 
 impl Write<'_> {
     pub fn get_expiry(&self) -> Option<Timestamp> {
-        self.effect.to_record_ref(self.position).get_header()?.expires_at
+        self.effect.get_header(self.position)?.expires_at
     }
 
-    pub fn to_record(&self) -> Option<Record> {
+    pub fn to_record(&self) -> Option<Record<LoggedValue>> {
         let value = self.large_value.cloned().or_else(|| self.effect.to_value(None))?;
         Some(Record { version: self.position, value })
     }

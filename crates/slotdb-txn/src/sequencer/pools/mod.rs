@@ -235,7 +235,7 @@ impl Pool {
         if !self.watched.contains(&key) {
             return;
         }
-        let header = effect.to_record_ref(Position(0)).get_header().filter(|header| header.value_bytes.is_some());
+        let header = effect.get_header(Position(0)).filter(|header| header.value_bytes.is_some());
         let is_claim = effect.keyspace == tables.claims;
         if !tables.may_release_key(effect.keyspace, header.is_some()) {
             return self.record_unavailable(&key, header.and_then(|header| header.expires_at));

@@ -157,7 +157,8 @@ impl Fixture {
             loaded = futures::executor::block_on(request.execute()).unwrap();
         }
         let (time, entries) = sequencer.take_batch().unwrap();
-        let [entry] = Vec::from_iter(entries.iter().map(|entry| entry.to_entry())).try_into().unwrap();
+        let [entry] =
+            Vec::from_iter(entries.iter().map(|entry| entry.to_entry().into_inline().unwrap())).try_into().unwrap();
         self.log.push((time, entry.clone()));
         state.apply_batch(&self.seal_log().last().unwrap().batch);
         entry.origin.unwrap()

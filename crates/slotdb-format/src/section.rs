@@ -1,12 +1,13 @@
-//! Compression and checksums of a table's parts.
+//! Compression and checksums of the parts of tables and segments.
 //!
 //! ```text
 //! section = uncompressed length: u32 LE | LZ4 block
 //! ```
 
-use slotdb_format::block::Extent;
-use slotdb_format::codec::DecodeError;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::block::Extent;
+use crate::codec::DecodeError;
 
 /// Reuses one output buffer.
 #[derive(Default)]

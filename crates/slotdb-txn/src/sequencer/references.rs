@@ -1,0 +1,128 @@
+//! The values that an intent has in a segment, and when its entry holds them by reference.
+//!
+//! An evaluation sees every stored row with its value or without it, but never its reference. So an entry can
+//! reference only its own intent's segment, whose expiry the sequencer checks against the entry's log time.
+
+use slotdb_format::cluster_version::ClusterVersion;
+use slotdb_format::collections::HashMap;
+use slotdb_format::log::{EntryRef, KeyHash, LoggedValue, StateKey, StoredValue};
+use slotdb_format::model::{Transaction, Value};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::segment::{SEGMENT_LIFETIME_MS, ValueReference};
+use slotdb_format::time::Timestamp;
+use slotdb_format::wire::SeparatedValues;
+use slotdb_lsm::segments::ValueRequest;
+
+use super::json_evaluator::EntryKeys;
+use super::view::View;
+use super::{Sequencer, compute_payload_hash};
+use crate::catalog::Table;
+use crate::catalog::index::Index;
+use crate::load::Deferred;
+
+/// The rows that were replaced while an intent loaded their values. They are logged inline for a while, since that
+/// intent would otherwise wait for as long as the row is written more often than a load takes.
+#[derive(Clone, Default)]
+pub(super) struct ContendedRows {
+    /// By [`KeyHash`], the last log time at which each counts.
+    end_times: HashMap<u64, Timestamp>,
+}
+
+impl ContendedRows {
+    pub fn insert_rows(&mut self, hashes: impl Iterator<Item = KeyHash>, time: Timestamp) {
+        self.end_times.extend(hashes.map(|hash| (hash.0, Timestamp(time.0.saturating_add(SEGMENT_LIFETIME_MS)))));
+    }
+
+    pub fn remove_expired(&mut self, time: Timestamp) {
+        self.end_times.retain(|_, end_time| *end_time >= time);
+    }
+
+    /// Whether `entry` has a reference, and writes one of the rows.
+    #[inline]
+    pub fn affects_entry(&self, entry: EntryRef<'_>) -> bool {
+        !self.end_times.is_empty()
+            && entry.get_referenced_bytes() > 0
+            && entry.get_effect_locations().iter().any(|effect| self.end_times.contains_key(&effect.hash.0))
+    }
+
+    fn contains_row(&self, key: &StateKey, time: Timestamp) -> bool {
+        let find_end_time = || self.end_times.get(&KeyHash::new(key.keyspace, &key.key).0);
+        !self.end_times.is_empty() && find_end_time().is_some_and(|end_time| *end_time >= time)
+    }
+}
+
+impl Sequencer {
+    /// Whether the next entry may reference the segment of `separated`, if the caller's time is `time`. Otherwise its
+    /// intent gets no verdict, and its node stores the values again.
+    pub(crate) fn may_reference(&self, separated: &SeparatedValues, time: Timestamp) -> bool {
+        (self.get_batch_time(time) <= separated.segment.get_expiry() || is_planted(PlantedBug::IgnoreSegmentExpiry))
+            && self.catalog.get_cluster_version() >= ClusterVersion::V5
+    }
+}
+
+impl View<'_, '_> {
+    /// What the mutation at `mutation_index`, or an insert, writes. `value` is the one in its operation.
+    #[inline]
+    pub fn get_written_value(&self, mutation_index: usize, value: &Value) -> LoggedValue {
+        let reference = self.separated.and_then(|separated| separated.find_reference(mutation_index));
+        reference.map_or_else(|| value.clone().into(), |reference| LoggedValue::Reference(reference.into()))
+    }
+
+    pub fn get_payload_hash(&self, transaction: &Transaction) -> [u8; 16] {
+        self.separated.and_then(|separated| separated.payload_hash).unwrap_or_else(|| compute_payload_hash(transaction))
+    }
+
+    /// `value` is a result of [`Self::get_written_value`]. The first one that is missing loads all of the intent's.
+    pub fn load_written_value(&mut self, value: LoggedValue) -> Result<Value, Deferred> {
+        value.into_inline().or_else(|reference| {
+            let mut get_value = |reference| self.loader.get_value(self.state, ValueRequest { reference, row: None });
+            get_value(reference).inspect_err(|Deferred| {
+                for other in self.separated.iter().flat_map(|separated| &separated.values) {
+                    _ = get_value(ValueReference { location: other.location, ..reference });
+                }
+            })
+        })
+    }
+
+    /// `new` as the entry holds it for the row at `key`.
+    #[inline]
+    pub fn select_logged_form(
+        &mut self,
+        key: &StateKey,
+        new: StoredValue<LoggedValue>,
+    ) -> Result<StoredValue<LoggedValue>, Deferred> {
+        match new.get_reference().is_some() && self.contended_rows.contains_row(key, self.time) {
+            true => new.try_map_value(|value| self.load_written_value(value).map(LoggedValue::Inline)),
+            false => Ok(new),
+        }
+    }
+
+    /// The index entries of the row at `key` of `table`, which the intent gives `value`.
+    pub fn create_written_entry_keys(
+        &mut self,
+        table: &Table,
+        key: &StateKey,
+        value: &LoggedValue,
+    ) -> Result<EntryKeys, Deferred> {
+        if let (LoggedValue::Reference(reference), Some(separated)) = (value, self.separated) {
+            let forwarded = separated.get_index_keys(reference);
+            let find_key = |index: &Index| forwarded.iter().find(|key| key.keyspace == index.keyspace);
+            if table.iter_maintained_indexes().all(|index| find_key(index).is_some())
+                || is_planted(PlantedBug::TrustStaleIndexKeys)
+            {
+                let get_key = |index| find_key(index).map(|found| found.key.clone()).filter(|key| !key.is_empty());
+                return Ok(table.iter_maintained_indexes().map(|index| (index.keyspace, Ok(get_key(index)))).collect());
+            }
+        }
+        let value = self.load_written_value(value.clone())?;
+        self.json.create_entry_keys(table, key, &value)
+    }
+
+    /// The reference of the stored row at `key`, if [`PlantedBug::CopyReference`] is planted.
+    pub fn copy_planted_reference(&self, key: impl FnOnce() -> StateKey) -> Option<LoggedValue> {
+        let key = is_planted(PlantedBug::CopyReference).then(key)?;
+        let write = self.overlay.get(key.keyspace, &key.key).map(|write| write.to_record());
+        let record = write.or_else(|| self.state.head.get_from_memory(&key))??;
+        Some(LoggedValue::Reference(Box::new(*record.value.get_reference()?)))
+    }
+}
