@@ -221,7 +221,7 @@ impl Client {
         if self.is_current(connection_id)
             && let Some(liveness) = self.link.get_liveness()
         {
-            liveness.handle_activity(now, self.pending.is_response_expected());
+            liveness.handle_activity(now, self.pending.send_queue.get_expected_latency());
         }
     }
 
@@ -310,7 +310,8 @@ impl Client {
             self.coalescer.admit_request(now, request_id, self.pending.send_queue.get_in_flight_count())?;
         self.pending.set_phase(request_id, Phase::InFlight);
         let (message, size_bytes) = self.create_message(now, request_id);
-        self.link.get_liveness()?.handle_sent(now, size_bytes);
+        let expected_latency = self.pending.send_queue.get_expected_latency().unwrap_or_default();
+        self.link.get_liveness()?.handle_sent(now, size_bytes, expected_latency);
         Some((connection_id, message))
     }
 

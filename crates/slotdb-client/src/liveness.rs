@@ -12,6 +12,9 @@ use super::link::MAX_PING_TIMEOUT;
 
 /// Silence after which a ping is sent.
 const PING_DELAY: Duration = Duration::from_millis(50);
+/// A bulk write that waits for a segment takes longer than `PING_DELAY`, and a ping would double its packets.
+/// The silence may therefore last somewhat longer than such writes do, up to this multiple.
+const MAX_PING_DELAY_FACTOR: u32 = 4;
 /// A timer that fires later than this shows that the client was stalled.
 const STALL_THRESHOLD: Duration = Duration::from_millis(20);
 /// Requests of at least this size get time to upload, at 10 MB/s.
@@ -56,21 +59,28 @@ impl Liveness {
         }
     }
 
-    pub fn handle_sent(&mut self, now: Instant, size_bytes: usize) {
+    /// `expected_latency` is that of the requests in flight, this one included.
+    pub fn handle_sent(&mut self, now: Instant, size_bytes: usize, expected_latency: Duration) {
         if size_bytes >= LARGE_REQUEST_BYTES {
             let duration = Duration::from_micros((size_bytes / UPLOAD_BYTES_PER_MICROSECOND) as u64);
             self.upload_end = (self.upload_end.max(now) + duration).min(now + MAX_UPLOAD_ALLOWANCE);
         }
-        if matches!(self.ping_state, PingState::Idle) {
-            self.end_transfer();
-            self.ping_state = PingState::Waiting { ping_deadline: now + PING_DELAY };
+        let deadline = get_ping_deadline(now, expected_latency);
+        match &mut self.ping_state {
+            PingState::Idle => {
+                self.end_transfer();
+                self.ping_state = PingState::Waiting { ping_deadline: deadline };
+            }
+            PingState::Waiting { ping_deadline } => *ping_deadline = deadline.min(*ping_deadline),
+            PingState::Pinged { .. } => {}
         }
     }
 
     /// The node sent bytes, or accepted bytes that it had not accepted before.
-    pub fn handle_activity(&mut self, now: Instant, is_response_expected: bool) {
-        self.ping_state =
-            if is_response_expected { PingState::Waiting { ping_deadline: now + PING_DELAY } } else { PingState::Idle };
+    /// `expected_latency` is `None` if it owes no response.
+    pub fn handle_activity(&mut self, now: Instant, expected_latency: Option<Duration>) {
+        self.ping_state = expected_latency
+            .map_or(PingState::Idle, |latency| PingState::Waiting { ping_deadline: get_ping_deadline(now, latency) });
     }
 
     /// Returns the length of the silence that the pong ends. `None` if it answers no ping, and so reports that a part of
@@ -132,6 +142,14 @@ impl Liveness {
             PingState::Waiting { ping_deadline: deadline } | PingState::Pinged { deadline, .. } => deadline,
         }
     }
+}
+
+fn get_ping_deadline(now: Instant, expected_latency: Duration) -> Instant {
+    now + (expected_latency * 5 / 4).clamp(PING_DELAY, get_max_ping_delay())
+}
+
+pub(super) fn get_max_ping_delay() -> Duration {
+    PING_DELAY * MAX_PING_DELAY_FACTOR
 }
 
 fn is_stalled(now: Instant, deadline: Instant) -> bool {

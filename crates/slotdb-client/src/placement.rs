@@ -8,6 +8,8 @@
 //! - A secondary connection exists only while the current one is open.
 //! - A request that is in flight on a connection that closes is marked ambiguous and queued again.
 
+use std::time::Duration;
+
 use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{Advice, ClientRequest, ClientResponse, CreditLimits, Placement};
@@ -116,7 +118,7 @@ impl Client {
                 false
             }
             (Some(Secondary::Draining { liveness, .. }), response) => {
-                liveness.handle_activity(now, true);
+                liveness.handle_activity(now, Some(Duration::ZERO));
                 match response {
                     ClientResponse::Pong => {
                         let silence = liveness.handle_pong(now);

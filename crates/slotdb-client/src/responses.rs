@@ -39,10 +39,11 @@ impl Client {
             ClientResponse::Stored { intent_id, table_id } => {
                 self.for_each_request(intent_id, |client, request_id| client.handle_stored(request_id, table_id));
             }
-            ClientResponse::Decided { intent_id, verdict } => self.handle_verdict(intent_id, &verdict),
+            ClientResponse::Decided { intent_id, verdict } => self.handle_verdict(now, intent_id, &verdict),
             ClientResponse::DecidedWithResults { intent_id, position, results } => {
                 let are_results_lost = results.is_empty();
                 self.handle_verdict(
+                    now,
                     intent_id,
                     &Verdict { position, outcome: Outcome::Committed, results, are_results_lost },
                 );
@@ -94,9 +95,9 @@ impl Client {
         }
     }
 
-    fn handle_verdict(&mut self, intent_id: IntentId, verdict: &Verdict) {
+    fn handle_verdict(&mut self, now: Instant, intent_id: IntentId, verdict: &Verdict) {
         self.advance_last_position(verdict.position);
-        self.for_each_request(intent_id, |client, request_id| client.handle_decided(request_id, verdict));
+        self.for_each_request(intent_id, |client, request_id| client.handle_decided(now, request_id, verdict));
         self.complete_fold_waiters();
     }
 
@@ -123,9 +124,12 @@ impl Client {
         }
     }
 
-    fn handle_decided(&mut self, request_id: RequestId, verdict: &Verdict) {
+    fn handle_decided(&mut self, now: Instant, request_id: RequestId, verdict: &Verdict) {
         self.unfolded.record_fold(request_id, verdict);
         let Some(request) = self.remove_request(request_id) else { return };
+        if matches!(&request.body, Body::Write(write) if !write.is_urgent && !request.is_stored()) {
+            self.pending.send_queue.record_bulk_latency(now - request.start);
+        }
         // If the wait for the index's build fails, the caller gets this id in an unknown outcome.
         if let Body::Write(write) = &request.body
             && matches!(

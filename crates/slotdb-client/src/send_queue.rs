@@ -5,9 +5,12 @@
 //! method, `charge` is `None` for a request that needs no credit. See `journal/credits.md`.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use slotdb_format::ids::RequestId;
 use slotdb_format::wire::{CreditLimits, WriteCharge};
+
+use super::liveness::get_max_ping_delay;
 
 #[derive(Default)]
 struct FlowQueue {
@@ -28,6 +31,8 @@ pub(super) struct SendQueue {
     without_cost_in_flight_count: usize,
     bulk_in_flight_count: usize,
     stored_in_flight_count: usize,
+    /// The moving average of the time until a bulk write has its verdict.
+    bulk_latency: Duration,
 }
 
 impl Default for SendQueue {
@@ -42,6 +47,7 @@ impl Default for SendQueue {
             without_cost_in_flight_count: 0,
             bulk_in_flight_count: 0,
             stored_in_flight_count: 0,
+            bulk_latency: Duration::ZERO,
         }
     }
 }
@@ -94,6 +100,17 @@ impl SendQueue {
 
     pub fn has_in_flight(&self) -> bool {
         self.in_flight_count + self.stored_in_flight_count > 0
+    }
+
+    /// How long a healthy node may well take to answer any request in flight. `None` if there is none.
+    pub fn get_expected_latency(&self) -> Option<Duration> {
+        let is_only_bulk = self.in_flight_count + self.stored_in_flight_count == self.bulk_in_flight_count;
+        self.has_in_flight().then_some(if is_only_bulk { self.bulk_latency } else { Duration::ZERO })
+    }
+
+    /// One outlier does not delay a ping.
+    pub fn record_bulk_latency(&mut self, latency: Duration) {
+        self.bulk_latency = (self.bulk_latency * 7 + latency.min(get_max_ping_delay())) / 8;
     }
 
     pub fn add_queued(&mut self, request_id: RequestId, charge: Option<WriteCharge>) {

@@ -161,3 +161,19 @@ fn a_read_that_every_node_refused_may_wait_twice_as_long_within_its_timeout() {
     }
     assert_eq!(catch_up_seconds, [1, 1, 2, 2, 4, 4, 8, 8, 9]);
 }
+
+#[test]
+fn bulk_write_of_the_usual_latency_causes_no_ping_but_a_read_beside_it_does() {
+    let mut scenario = Scenario::new();
+    let mut count_pings = |request: Option<Request>| {
+        let (started, _) = scenario.send_transaction();
+        request.into_iter().for_each(|request| _ = scenario.start_request(request));
+        scenario.take_messages();
+        scenario.advance_ms(90);
+        let ping_count = scenario.take_messages().iter().filter(|message| **message == ClientRequest::Ping).count();
+        scenario.commit_intent(started, 1);
+        ping_count
+    };
+    let ping_counts: Vec<_> = (0..20).map(|_| count_pings(None)).collect();
+    assert_eq!((ping_counts[0], ping_counts[19], count_pings(Some(Request::Status))), (1, 0, 1));
+}
