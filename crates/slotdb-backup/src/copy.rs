@@ -5,10 +5,10 @@
 //!
 //! Invariants:
 //! - A run owns its destination while the floor has the version that the run started with. It publishes by `If-Match`
-//!   on that version, after it has read the whole copy back.
+//!   on that version, after it has read back what it wrote.
 //! - Any write of a run may land after the prefix was deleted and written again. It then fails its condition, repeats
-//!   an object of the source, or has a random name. A run deletes no table, since any copy of the source can have
-//!   the same one.
+//!   an object of the source, or has a random name. A run deletes no table that the source has, since any copy of the
+//!   source can have the same one.
 
 use std::collections::HashSet;
 use std::future::ready;
@@ -34,7 +34,7 @@ use slotdb_history::read_recorded_slot;
 use super::destination::{DATABASE_PATH, PREDECESSOR_PATH, create_object};
 use super::inbox::{CONCURRENT_INBOX_COPIES, InboxObject, Reservation, read_inbox, reserve_names};
 use super::legacy_clock::{add_time_lags, convert_legacy_clock, read_legacy_clock};
-use super::verify::verify_copy;
+use super::verify::{VerifiedObjects, verify_copy};
 use slotdb_store::ObjectClient;
 
 /// Each is held in memory whole.
@@ -69,7 +69,7 @@ pub(super) struct DatabaseCopy<'a> {
     pub copy_id: DatabaseId,
     /// The copy's log continues with that of its source.
     pub is_mirror: bool,
-    verified_tables: tokio::sync::Mutex<HashSet<TableName>>,
+    verified: tokio::sync::Mutex<VerifiedObjects>,
     copied_paths: Mutex<HashSet<String>>,
     copied_bytes: Mutex<u64>,
     on_progress: &'a (dyn Fn(u64) + Sync),
@@ -124,7 +124,7 @@ impl<'a> DatabaseCopy<'a> {
         on_progress: &'a (dyn Fn(u64) + Sync),
     ) -> Result<Self, StorageError> {
         let source_id = read_id(source).await?;
-        let (verified_tables, copied_paths, copied_bytes) = Default::default();
+        let (verified, copied_paths, copied_bytes) = Default::default();
         Ok(Self {
             source,
             destination,
@@ -132,7 +132,7 @@ impl<'a> DatabaseCopy<'a> {
             source_id,
             copy_id,
             is_mirror: false,
-            verified_tables,
+            verified,
             copied_paths,
             copied_bytes,
             on_progress,
@@ -203,6 +203,11 @@ impl<'a> DatabaseCopy<'a> {
         self.destination.delete_objects(paths).await
     }
 
+    /// Excludes what an earlier run has read back from [`Self::verify_record`].
+    pub async fn skip_verification(&self, tables: HashSet<TableName>, log_end: Position) {
+        *self.verified.lock().await = VerifiedObjects { tables, log_end };
+    }
+
     /// Reads back the archive of `record`, its checkpoints, and the tables that no earlier call has read.
     pub async fn verify_record(&self, record: &CheckpointRecord) -> Result<(), StorageError> {
         // A deleted source reads as an empty database.
@@ -214,7 +219,7 @@ impl<'a> DatabaseCopy<'a> {
 
     /// Reads back what [`Self::verify_record`] does. Returns the error of an object that is damaged or missing.
     pub async fn find_damage(&self, record: &CheckpointRecord) -> Result<Option<StorageError>, StorageError> {
-        let result = verify_copy(self.destination, record, &mut *self.verified_tables.lock().await).await;
+        let result = verify_copy(self.destination, record, &mut *self.verified.lock().await).await;
         self.require_ownership().await?;
         match result {
             Err(error @ StorageError::Unavailable(_)) => Err(error),

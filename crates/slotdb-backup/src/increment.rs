@@ -1,11 +1,12 @@
 //! Extends a backup by what its source has committed since.
 //!
-//! The new objects are written and the whole backup is read back first, and a new checkpoint then publishes them by
-//! `If-Match`. So a run that stops before that, or loses to a concurrent one, leaves the backup as it was. The inbox
+//! The new objects are written and read back, and the old ones are found in a listing. A new checkpoint then publishes
+//! them by `If-Match`. So a run that stops before that, or loses to a concurrent one, leaves the backup as it was. The inbox
 //! follows the log that precedes it, in fold order. The hash chain proves that the source continues the backup's log.
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use slotdb_checkpoint::{
@@ -16,6 +17,7 @@ use slotdb_format::ids::Position;
 use slotdb_format::log::LogHead;
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::inbox::get_fold_order;
+use slotdb_format::time::{Timestamp, convert_to_ms};
 use slotdb_history::{UncopiedBatches, read_recorded_slot, retry_if_collected};
 use slotdb_lsm::table::{TableInfo, TableName};
 
@@ -23,6 +25,7 @@ use super::backup::copy_log;
 use super::copy::{CopySummary, DatabaseCopy};
 use super::destination::{is_backup, read_copy_id, require_finished_copy};
 use super::inbox::{InboxObject, list_inbox, may_omit_commits, read_inbox};
+use super::inventory::{Inventory, select_garbage};
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
 use slotdb_store::ObjectClient;
@@ -31,10 +34,12 @@ use slotdb_store::ObjectClient;
 const MAX_NUMBER_GAP: u64 = 1 << 24;
 
 /// Adds every write that `source` had acknowledged before the call to the backup in `destination`, which can then
-/// be restored at every position from its first on.
+/// be restored at every position from its first on. With a `retention`, it gives up the checkpoints and the log that
+/// no position within that time of the log's end needs.
 pub async fn extend_backup(
     source: &ObjectClient,
     destination: &ObjectClient,
+    retention: Option<Duration>,
     on_progress: &(dyn Fn(u64) + Sync),
 ) -> Result<CopySummary, StorageError> {
     if !is_backup(destination).await? {
@@ -50,8 +55,11 @@ pub async fn extend_backup(
     retry_if_collected(source, |newest| check_source(source, newest, previous, previous_end)).await?;
 
     let copy = &DatabaseCopy::resume(source, destination, floor_condition, copy_id, on_progress).await?;
-    let old_tables = &RetainedTables::default().list_tables(destination, previous).await?;
-    old_tables.keys().for_each(|name| copy.record_object(name.to_string(), 0));
+    let mut retained_tables = RetainedTables::default();
+    let old_objects = &Inventory::read(destination, previous, &mut retained_tables).await?;
+    old_objects.tables.iter().for_each(|name| copy.record_object(name.to_string(), 0));
+    let get_expiry_time =
+        |head: LogHead| retention.map(|retention| Timestamp(head.time.0.saturating_sub(convert_to_ms(retention))));
     // An object that has left the source's inbox since this listing is in the log that this run copies, unless it omits
     // zonal commits.
     let old_names = list_inbox(destination).await?;
@@ -69,16 +77,18 @@ pub async fn extend_backup(
             let mut history = previous.history.clone();
             let mut scanner = create_scanner(source, newest.clone(), previous_end, UncopiedBatches::Include);
             let replaced_names = copy_log(&mut scanner, &mut history.archive, copy).await?;
-            let new_tables = list_new_tables(&newest, |name| old_tables.contains_key(name))?;
+            let new_tables = list_new_tables(&newest, |name| old_objects.tables.contains(name))?;
             // A checkpoint is worth its tables once a restore would replay as much of the log without it.
             let table_bytes: u64 = new_tables.iter().map(|(_, info)| info.byte_count).sum();
             let position = previous.cursor.head.position;
             let log_bytes =
                 ArchiveReader::new(Arc::new(destination.clone())).measure_bytes(&history.archive, position).await?;
             let mut record = previous.clone();
+            // History expires only up to a checkpoint.
+            let is_expired = get_expiry_time(scanner.get_head()).is_some_and(|time| previous.cursor.head.time <= time);
+            let is_due = log_bytes >= table_bytes || is_expired;
             // The log alone completes a run that keeps losing the newest checkpoint.
-            if choice == CheckpointChoice::LATEST && newest.cursor.head.position > position && log_bytes >= table_bytes
-            {
+            if choice == CheckpointChoice::LATEST && newest.cursor.head.position > position && is_due {
                 copy.copy_tables(&newest).await?;
                 history.checkpoints.push(previous.to_retained());
                 record = newest;
@@ -87,15 +97,29 @@ pub async fn extend_backup(
         })
         .await?;
     let reservations = copy.reserve_inbox(inbox).await?;
+    if record.cursor.head == previous.cursor.head {
+        obsolete_paths.push(get_checkpoint_path(previous.number));
+    }
+    if let Some(time) = get_expiry_time(record.history.archive.get_end().unwrap_or(record.cursor.head)) {
+        expire_history(&mut record, time);
+    }
+    let objects = Inventory::read(destination, &record, &mut retained_tables).await?;
+    // A run that starts before this one has published loses, and a later one writes no object of this listing.
+    let unused_paths = objects.compare_listing(destination).await?;
+    if retention.is_some() {
+        obsolete_paths.extend(select_garbage(source, unused_paths).await?);
+    }
+    // The batch that ends at a new checkpoint proves that it lies on the log.
+    let checkpoint_start =
+        (record.cursor.head != previous.cursor.head).then(|| Position(record.cursor.head.position.0 - 1));
+    let new_log_start = objects.find_new_log_start(old_objects).into_iter().chain(checkpoint_start).min();
+    copy.skip_verification(old_objects.tables.clone(), new_log_start.unwrap_or(previous_end.position)).await;
     copy.verify_record(&record).await?;
     let lease_path = ObjectName::Lease.to_string();
     let (old_lease, lease) = (destination.get_object(&lease_path).await?, copy.create_lease(&record).await?);
 
     // A checkpoint's number is at least the generations of its tables.
     record.number = record.number.max(previous.number) + rand::random_range(1..=MAX_NUMBER_GAP);
-    if record.history.checkpoints.len() == previous.history.checkpoints.len() {
-        obsolete_paths.push(get_checkpoint_path(previous.number));
-    }
     let summary = copy.publish_checkpoint(record).await?;
     for reservation in reservations {
         reservation.write_object(destination).await?;
@@ -113,6 +137,14 @@ pub async fn extend_backup(
         tracing::warn!(%error, "the backup is complete, but some of its unused objects were not deleted");
     }
     Ok(CopySummary { unconfirmed_after, ..summary })
+}
+
+/// Starts the history of `record` at its last checkpoint up to `time`.
+fn expire_history(record: &mut CheckpointRecord, time: Timestamp) {
+    let expired_count = record.iter_retained().skip(1).take_while(|next| next.cursor.head.time <= time).count();
+    record.history.checkpoints.drain(..expired_count);
+    let oldest_position = record.get_oldest_head().position;
+    record.history.archive.trim_roots(oldest_position);
 }
 
 /// Fails unless the database of `newest` continues the log of `backup` at `end`, and has erased nothing that it holds.

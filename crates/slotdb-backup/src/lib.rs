@@ -7,6 +7,7 @@ mod fallback;
 mod fencing;
 mod inbox;
 mod increment;
+mod inventory;
 mod legacy_clock;
 mod log;
 mod log_goal;

@@ -45,6 +45,13 @@ pub struct VerifyReport {
     pub problems: Vec<StorageError>,
 }
 
+#[derive(Default)]
+pub(super) struct VerifiedObjects {
+    pub tables: HashSet<TableName>,
+    /// The log and the checkpoints up to this position.
+    pub log_end: Position,
+}
+
 /// Fails if the store is unavailable, or the floor or the newest checkpoint cannot be read. Other
 /// damage is in the report. An object that garbage collection deletes meanwhile is skipped, but the
 /// tables of at least one checkpoint are all checked.
@@ -62,7 +69,7 @@ pub async fn verify_database(client: &ObjectClient) -> Result<VerifyReport, Stor
         verify_checkpoints(client, newest, choice, report, verified_tables).await
     })
     .await?;
-    report.record_result(verify_next_checkpoint(client, &mut verified_tables).await)?;
+    report.record_result(verify_next_checkpoint(client, verified_tables).await)?;
     for name in [ObjectName::Lease, ObjectName::ResumeSlot] {
         report.record_result(read_recorded_slot(client, name).await)?;
     }
@@ -74,30 +81,28 @@ pub async fn verify_database(client: &ObjectClient) -> Result<VerifyReport, Stor
 }
 
 /// Checks the checkpoint after the floor's, if it exists. Its writer may have died, and nodes can publish no other.
-async fn verify_next_checkpoint(
-    client: &ObjectClient,
-    verified_tables: &mut HashSet<TableName>,
-) -> Result<(), StorageError> {
+async fn verify_next_checkpoint(client: &ObjectClient, tables: HashSet<TableName>) -> Result<(), StorageError> {
     let (floor, _) = read_floor(client).await?;
     let result = match read_record(client, floor.checkpoint_number.next()).await {
         Err(StorageError::Missing { .. }) => return Ok(()),
         Err(error) => Err(error),
-        Ok(record) => verify_copy(client, &record, verified_tables).await,
+        Ok(record) => verify_copy(client, &record, &mut VerifiedObjects { tables, ..Default::default() }).await,
     };
     // Once the floor has moved, garbage collection may delete these objects.
     if result.is_err() && read_floor(client).await?.0 != floor { Ok(()) } else { result }
 }
 
-/// Checks what the unpublished `record` refers to, except for `verified_tables`, which it extends.
+/// Checks what the unpublished `record` refers to, except for `verified`, whose tables it extends.
 pub(super) async fn verify_copy(
     client: &ObjectClient,
     record: &CheckpointRecord,
-    verified_tables: &mut HashSet<TableName>,
+    verified: &mut VerifiedObjects,
 ) -> Result<(), StorageError> {
     let (reader, history) = (ArchiveReader::new(Arc::new(client.clone())), &record.history);
     let start_scan =
         |after| ArchiveScan::new(reader.clone(), history.archive.iter_roots(), after, BatchFilter::default());
-    let mut scan = start_scan(record.get_oldest_head().position);
+    let start = record.get_oldest_head().position.max(verified.log_end);
+    let mut scan = start_scan(start);
     // A `HistoryScanner` would replace a missing object of `record` by those of the published checkpoint.
     let mut unarchived =
         history.unarchived.map(|log| (LogScanner::new(client.clone(), log.start, UncopiedBatches::Ignore), log.end));
@@ -111,17 +116,17 @@ pub(super) async fn verify_copy(
         }
         (scan, unarchived) = (start_scan(*end), None);
     };
-    verify_chain(record, read_head).await?;
+    verify_chain(record, start, read_head).await?;
     let mut manifests = vec![record.decode_manifest()?];
-    for checkpoint in &record.history.checkpoints {
+    for checkpoint in history.checkpoints.iter().filter(|checkpoint| checkpoint.cursor.head.position >= start) {
         manifests.push(read_retained(client, checkpoint).await?.decode_manifest()?);
     }
     let tables = manifests.into_iter().flat_map(|manifest| manifest.runs).flatten();
     let mut new_names = HashSet::new();
     let tables: Vec<_> =
-        tables.filter(|(name, _)| !verified_tables.contains(name) && new_names.insert(*name)).collect();
+        tables.filter(|(name, _)| !verified.tables.contains(name) && new_names.insert(*name)).collect();
     verify_tables(client, &tables).try_for_each(async |_| Ok(())).await?;
-    verified_tables.extend(new_names);
+    verified.tables.extend(new_names);
     Ok(())
 }
 
@@ -162,16 +167,22 @@ async fn verify_log(
 ) -> Result<(RangeInclusive<Position>, Option<Position>), StorageError> {
     let start = newest.get_oldest_head();
     let mut scanner = create_scanner(client, newest.clone(), start, UncopiedBatches::Include);
-    let end = verify_chain(&newest, async || Ok(scanner.read_batch().await?.map(|batch| batch.get_head()))).await?;
+    let end =
+        verify_chain(&newest, start.position, async || Ok(scanner.read_batch().await?.map(|batch| batch.get_head())))
+            .await?;
     Ok((start.position..=end, scanner.get_unconfirmed_after()))
 }
 
-/// Checks that every checkpoint of `newest` is among the results of `read_head`, and returns the last position.
+/// Checks that every checkpoint of `newest` after `start` is among the results of `read_head`, and returns the last position.
 async fn verify_chain(
     newest: &CheckpointRecord,
+    start: Position,
     mut read_head: impl AsyncFnMut() -> Result<Option<LogHead>, StorageError>,
 ) -> Result<Position, StorageError> {
-    let (mut expected, mut head): (VecDeque<_>, _) = (newest.iter_retained().collect(), newest.get_oldest_head());
+    let mut head = newest.get_oldest_head();
+    let is_verified = |position: Position| head.position < start && position <= start;
+    let mut expected: VecDeque<_> =
+        newest.iter_retained().filter(|checkpoint| !is_verified(checkpoint.cursor.head.position)).collect();
     loop {
         while expected.pop_front_if(|checkpoint| checkpoint.cursor.head == head).is_some() {}
         let Some(next_head) = read_head().await? else { break };

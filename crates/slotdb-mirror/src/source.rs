@@ -96,7 +96,9 @@ impl<B: HistoryBucket> BatchSource<B> {
     }
 
     async fn read_batch(&mut self) -> Result<Option<SealedBatch>, StorageError> {
-        if let Some(batch) = self.queue.find_batch_after(self.head.position) {
+        // The scanner replaces references to segments by their values.
+        let queued = self.queue.find_batch_after(self.head.position);
+        if let Some(batch) = queued.filter(|batch| !batch.batch.entries.has_references()) {
             self.scanner = None;
             return Ok(Some(batch));
         }

@@ -72,7 +72,7 @@ async fn a_copy_of_a_damaged_source_is_not_published_or_extended() {
         assert!(error.to_string().contains(&path), "{error}");
         restore_database(&database.client, &restored, None, &drop).await.unwrap_err();
         database.flip_bit(&path, 20).await;
-        assert_eq!(extend_backup(&database.client, &backup, &drop).await, Err(StorageError::IncompleteCopy));
+        assert_eq!(extend_backup(&database.client, &backup, None, &drop).await, Err(StorageError::IncompleteCopy));
         assert_eq!(classify_prefix(&restored).await, Err(StorageError::IncompleteCopy));
         for store in [backup_store, restored_store] {
             assert_eq!(recover_state(store).await.err(), Some(StorageError::IncompleteCopy));
@@ -155,7 +155,7 @@ async fn a_backup_during_which_the_source_was_purged_is_not_extended() {
     };
     futures::join!(back_up_database(&source, &destination, None, &drop), purge_source).0.unwrap();
     assert!(!list_paths(&database.store, "tables").await.contains(&table_path));
-    let error = extend_backup(&source, &backup, &drop).await.unwrap_err();
+    let error = extend_backup(&source, &backup, None, &drop).await.unwrap_err();
     assert!(error.to_string().contains("may hold values that the purge"), "{error}");
 }
 
@@ -168,13 +168,13 @@ async fn an_increment_fails_unless_the_backup_can_be_restored() {
     for directory in ["tables", "archive"] {
         let path = list_paths(&store, directory).await.remove(0);
         store.rename(&path.as_str().into(), &"moved".into()).await.unwrap();
-        let error = extend_backup(&database.client, &backup, &drop).await.unwrap_err();
+        let error = extend_backup(&database.client, &backup, None, &drop).await.unwrap_err();
         assert!(error.to_string().contains(&path), "{error}");
         store.rename(&"moved".into(), &path.into()).await.unwrap();
     }
     let inbox_path = write_insert(&database.store, 2).await;
     database.flip_bit(&inbox_path, 20).await;
-    let error = extend_backup(&database.client, &backup, &drop).await.unwrap_err();
+    let error = extend_backup(&database.client, &backup, None, &drop).await.unwrap_err();
     assert!(error.to_string().contains(&inbox_path), "{error}");
     assert_eq!(verify_database(&backup).await.unwrap().problems, []);
     assert_eq!(recover_rows(&store).await, previous);
@@ -191,7 +191,7 @@ async fn a_copy_with_a_floor_and_no_id_is_unfinished() {
     for store in [backup_store, restored_store] {
         store.delete(&"database".into()).await.unwrap();
     }
-    assert_eq!(extend_backup(&database.client, &backup, &drop).await, Err(StorageError::IncompleteCopy));
+    assert_eq!(extend_backup(&database.client, &backup, None, &drop).await, Err(StorageError::IncompleteCopy));
     assert_eq!(classify_prefix(&restored).await, Err(StorageError::IncompleteCopy));
 }
 
@@ -269,7 +269,7 @@ async fn a_history_start_past_the_end_of_the_log_is_refused_before_any_write() {
 async fn a_backup_is_not_extended_from_itself() {
     let ((database, _), (_, backup)) = (create_source().await, create_destination());
     back_up_database(&database.client, &backup, None, &drop).await.unwrap();
-    let error = extend_backup(&backup, &backup, &drop).await.unwrap_err();
+    let error = extend_backup(&backup, &backup, None, &drop).await.unwrap_err();
     assert!(error.to_string().contains("are the same backup"), "{error}");
 }
 
@@ -333,7 +333,7 @@ async fn a_restore_from_the_base_of_a_purge_has_finished_that_purge() {
     let ((_, restored), (_, backup)) = (create_destination(), create_destination());
     restore_database(&database.client, &restored, Some(LogPoint::Position(position)), &drop).await.unwrap();
     back_up_database(&restored, &backup, None, &drop).await.unwrap();
-    extend_backup(&restored, &backup, &drop).await.unwrap();
+    extend_backup(&restored, &backup, None, &drop).await.unwrap();
 }
 
 #[tokio::test]

@@ -221,7 +221,7 @@ async fn run_increments(database: &mut TestDatabase, backup: &ObjectClient) -> P
     for _ in 0..20 {
         let previous_end = database.cursor.head.position;
         database.run_rounds(3).await;
-        extend_backup(&database.client, backup, &drop).await.unwrap();
+        extend_backup(&database.client, backup, None, &drop).await.unwrap();
         if read_newest(backup).await.unwrap().record.cursor.head.position > previous_end {
             end = Some(previous_end);
         }
@@ -296,7 +296,7 @@ async fn a_damaged_floor_of_a_backup_is_replaced_by_a_checkpoint_that_has_the_lo
     for batch_count in [0, 1, 0, 2] {
         let replaced = read_newest(&backup).await.unwrap().record;
         database.write_batches(batch_count).await;
-        extend_backup(&database.client, &backup, &drop).await.unwrap();
+        extend_backup(&database.client, &backup, None, &drop).await.unwrap();
         // As after a failed deletion.
         store.put(&get_checkpoint_path(replaced.number).into(), replaced.encode().into()).await.unwrap();
     }
@@ -310,7 +310,7 @@ async fn a_damaged_floor_of_a_backup_is_replaced_by_a_checkpoint_that_has_the_lo
         store.put(&"floor".into(), parent.to_floor().encode().into()).await.unwrap();
         store.put(&get_checkpoint_path(parent.number).into(), parent.encode().into()).await.unwrap();
         database.write_batches(1).await;
-        extend_backup(&database.client, &backup, &drop).await.unwrap();
+        extend_backup(&database.client, &backup, None, &drop).await.unwrap();
         records.push(read_newest(&backup).await.unwrap().record);
     }
     store.delete(&get_checkpoint_path(records[0].number).into()).await.unwrap();

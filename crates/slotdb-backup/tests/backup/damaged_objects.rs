@@ -100,12 +100,12 @@ async fn a_backup_with_an_interrupted_run_is_restored_around_any_damaged_object(
         while read_newest(&backup).await.unwrap().record.history.checkpoints.is_empty() {
             database.run_rounds(3).await;
             database.write_batches(1).await;
-            extend_backup(&database.client, &backup, &drop).await.unwrap();
+            extend_backup(&database.client, &backup, None, &drop).await.unwrap();
         }
         // The run stops before its floor, or before its checkpoint.
         let published = read_newest(&backup).await.unwrap().record;
         database.write_batches(2).await;
-        extend_backup(&database.client, &backup, &drop).await.unwrap();
+        extend_backup(&database.client, &backup, None, &drop).await.unwrap();
         if !has_unpublished_checkpoint {
             store.delete(&read_newest(&backup).await.unwrap().record.to_retained().to_path().into()).await.unwrap();
         }

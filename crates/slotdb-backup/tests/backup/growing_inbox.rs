@@ -98,7 +98,7 @@ async fn assert_copied_numbers(
         let source = ObjectClient::new(Arc::new(source));
         match command {
             "backup" => back_up_database(&source, &destination, None, &drop).await.unwrap(),
-            "increment" => extend_backup(&source, &destination, &drop).await.unwrap(),
+            "increment" => extend_backup(&source, &destination, None, &drop).await.unwrap(),
             _ => restore_database(&source, &destination, None, &drop).await.unwrap(),
         };
         let mut numbers = Vec::from_iter(list_paths(&store, "inbox").await.iter().map(|path| parse_inbox_number(path)));

@@ -1,6 +1,7 @@
 //! Incremental backups.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -39,7 +40,7 @@ async fn increments_keep_every_position_restorable_after_the_source_has_given_it
         database.write_batches(index % 2).await;
         let inbox_path = write_insert(&database.store, index as u64).await;
         let inbox_bytes = database.store.head(&inbox_path.as_str().into()).await.unwrap().size;
-        let summary = extend_backup(&database.client, &backup, &drop).await.unwrap();
+        let summary = extend_backup(&database.client, &backup, None, &drop).await.unwrap();
         assert_eq!((summary.first_position, summary.last_position), (first_position, database.cursor.head.position));
         assert!(index % 6 != 0 || summary.copied_bytes == inbox_bytes, "{summary:?} without a write");
         let [copied_path] = list_paths(&store, "inbox").await.try_into().unwrap();
@@ -66,7 +67,7 @@ async fn an_increment_that_would_leave_a_gap_or_keep_purged_values_is_refused() 
     back_up_database(&database.client, &backup, None, &drop).await.unwrap();
     let paths = list_paths(&store, "").await;
     let assert_refused = async |source: &ObjectClient, destination: &ObjectClient, message: &str| {
-        let error = extend_backup(source, destination, &drop).await.unwrap_err();
+        let error = extend_backup(source, destination, None, &drop).await.unwrap_err();
         assert!(error.to_string().contains(message), "{error}");
         assert_eq!(list_paths(&store, "").await, paths);
     };
@@ -97,12 +98,14 @@ async fn an_increment_that_fails_at_any_write_leaves_a_backup_that_the_next_one_
         database.publish_and_collect().await;
 
         let proxy = Proxy::start(&emulator, fail_first_put(path_part, Failure::Status(403))).await;
-        extend_backup(&database.client, &create_client(&proxy.open_bucket(&prefix)), &drop).await.expect_err(path_part);
+        extend_backup(&database.client, &create_client(&proxy.open_bucket(&prefix)), None, &drop)
+            .await
+            .expect_err(path_part);
         // The lease is written after the publication.
         let expected = if path_part == "/lease" { recover_rows(&database.store).await } else { previous };
         assert_eq!(recover_rows(&store).await, expected);
         database.write_batches(1).await;
-        extend_backup(&database.client, &backup, &drop).await.unwrap();
+        extend_backup(&database.client, &backup, None, &drop).await.unwrap();
         assert_eq!(recover_rows(&store).await, recover_rows(&database.store).await);
         assert_eq!(verify_database(&backup).await.unwrap().problems, []);
     }
@@ -124,7 +127,7 @@ async fn an_increment_does_not_publish_the_late_checkpoint_of_an_older_run() {
     back_up_database(&database.client, &backup, None, &drop).await.unwrap();
     let stale_record = read_newest(&backup).await.unwrap().record;
     database.write_batches(3).await;
-    extend_backup(&database.client, &backup, &drop).await.unwrap();
+    extend_backup(&database.client, &backup, None, &drop).await.unwrap();
     let expected = recover_rows(&store).await;
 
     // The older run has listed the same checkpoints, so it takes the same number.
@@ -135,9 +138,9 @@ async fn an_increment_does_not_publish_the_late_checkpoint_of_an_older_run() {
         None
     };
     let proxy = Proxy::start(&emulator, put_stale_record).await;
-    extend_backup(&database.client, &create_client(&proxy.open_bucket("backup")), &drop).await.unwrap_err();
+    extend_backup(&database.client, &create_client(&proxy.open_bucket("backup")), None, &drop).await.unwrap_err();
     assert_eq!(recover_rows(&store).await, expected);
-    extend_backup(&database.client, &backup, &drop).await.unwrap();
+    extend_backup(&database.client, &backup, None, &drop).await.unwrap();
     assert_eq!(verify_database(&backup).await.unwrap().problems, []);
 }
 
@@ -153,7 +156,7 @@ async fn an_increment_reads_a_merged_object_back_before_it_deletes_the_parts() {
     database.publish_and_collect().await;
     for _ in 0..14 {
         database.write_batches(1).await;
-        extend_backup(&database.client, &backup, &drop).await.unwrap();
+        extend_backup(&database.client, &backup, None, &drop).await.unwrap();
     }
     let old_paths = list_paths(&store, "archive").await;
 
@@ -166,7 +169,7 @@ async fn an_increment_reads_a_merged_object_back_before_it_deletes_the_parts() {
     };
     let proxy = Proxy::start(&emulator, fail_first_block).await;
     database.write_batches(1).await;
-    extend_backup(&database.client, &create_client(&proxy.open_bucket("backup")), &drop).await.unwrap_err();
+    extend_backup(&database.client, &create_client(&proxy.open_bucket("backup")), None, &drop).await.unwrap_err();
     let paths = list_paths(&store, "archive").await;
     assert!(old_paths.iter().all(|path| paths.contains(path)));
 }
@@ -178,10 +181,10 @@ async fn an_increment_keeps_the_old_name_of_an_insert_until_the_source_has_folde
     back_up_database(&database.client, &backup, None, &drop).await.unwrap();
     let inbox_path = write_insert(&database.store, 1).await;
     write_insert(&store, 1).await;
-    extend_backup(&database.client, &backup, &drop).await.unwrap();
+    extend_backup(&database.client, &backup, None, &drop).await.unwrap();
     assert!(list_paths(&store, "inbox").await.contains(&inbox_path));
     database.store.delete(&inbox_path.into()).await.unwrap();
-    extend_backup(&database.client, &backup, &drop).await.unwrap();
+    extend_backup(&database.client, &backup, None, &drop).await.unwrap();
     assert_eq!(list_paths(&store, "inbox").await, [] as [String; 0]);
 }
 
@@ -197,8 +200,63 @@ async fn a_published_increment_succeeds_if_its_deletions_fail() {
     back_up_database(&database.client, &backup, None, &drop).await.unwrap();
     for batch_count in [0, 1] {
         database.write_batches(batch_count).await;
-        extend_backup(&database.client, &backup, &drop).await.unwrap();
+        extend_backup(&database.client, &backup, None, &drop).await.unwrap();
     }
     assert_eq!(verify_database(&backup).await.unwrap().problems, []);
     assert_eq!(recover_rows(&bucket.get_object_store()).await, recover_rows(&database.store).await);
+}
+
+#[tokio::test]
+async fn an_increment_reads_no_old_table_and_no_old_log() {
+    let emulator = Emulator::start(EmulatorConfig { profile: StorageProfile::None, ..Default::default() }).unwrap();
+    let (mut database, store) =
+        (create_source().await, open_bucket(&emulator.get_endpoint(), "backup").get_object_store());
+    database.write_batches(3).await;
+    back_up_database(&database.client, &ObjectClient::new(store.clone()), None, &drop).await.unwrap();
+    let old_paths = [list_paths(&store, "tables").await, list_paths(&store, "archive").await];
+    assert!(old_paths.iter().all(|paths| !paths.is_empty()));
+    let refuse_old_objects = move |_, request: &Request| {
+        old_paths.iter().flatten().any(|path| request.path.ends_with(path)).then_some(Failure::Status(403))
+    };
+    let proxy = Proxy::start(&emulator, refuse_old_objects).await;
+    database.write_batches(1).await;
+    let summary =
+        extend_backup(&database.client, &create_client(&proxy.open_bucket("backup")), None, &drop).await.unwrap();
+    assert_eq!(summary.last_position, database.cursor.head.position);
+    assert_eq!(verify_database(&ObjectClient::new(store)).await.unwrap().problems, []);
+}
+
+#[tokio::test]
+async fn a_retention_keeps_its_positions_and_bounds_the_objects() {
+    const RUN_COUNT: usize = 90;
+    for retention_ms in [0, 20_000, 100_000] {
+        let (mut database, (store, backup)) = (create_source().await, create_destination());
+        back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+        let (mut heads, mut object_counts) = (vec![database.cursor.head], Vec::new());
+        for index in 0..RUN_COUNT {
+            database.run_rounds(1 + index % 2).await;
+            database.write_batches(index % 3).await;
+            let (retention, end) = (Some(Duration::from_millis(retention_ms)), database.cursor.head);
+            let summary = extend_backup(&database.client, &backup, retention, &drop).await.unwrap();
+            heads.push(end);
+            let required = heads.iter().find(|head| head.time.0 + retention_ms >= end.time.0).unwrap();
+            assert!(summary.first_position <= required.position, "{summary:?} lacks {required:?}");
+            assert_eq!(verify_database(&backup).await.unwrap().problems, []);
+            for position in [summary.first_position, required.position] {
+                let (store, destination) = create_destination();
+                let point = Some(LogPoint::Position(position));
+                let summary = restore_database(&backup, &destination, point, &drop).await.unwrap();
+                let expected = (position, database.history[position.0 as usize].clone());
+                assert_eq!(recover_restored_rows(&store, summary).await, expected);
+            }
+            object_counts.push(list_paths(&store, "").await.len());
+        }
+        let record = read_newest(&backup).await.unwrap().record;
+        let history_ms = database.cursor.head.time.0 - record.get_oldest_head().time.0;
+        assert!(history_ms <= 2 * retention_ms + 20_000, "{history_ms} ms remain of {retention_ms} ms");
+        assert_eq!(list_paths(&store, "checkpoints").await.len(), record.iter_retained().count());
+        let [early_max, late_max] =
+            [..RUN_COUNT / 3, ..RUN_COUNT].map(|runs| object_counts[runs].iter().max().unwrap());
+        assert!(late_max * 2 <= early_max * 3, "{retention_ms} ms: {object_counts:?}");
+    }
 }

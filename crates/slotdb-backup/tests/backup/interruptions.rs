@@ -259,7 +259,7 @@ async fn an_interrupted_increment_leaves_a_state_that_the_source_had() {
             write_named_insert(&database.store, InboxName::new_reserved(SlotNumber(1), 2, 6)).await;
             let inserts = [6, 5, 2, 3];
 
-            let extend = async |backup: &ObjectClient| extend_backup(&source, backup, &drop).await;
+            let extend = async |backup: &ObjectClient| extend_backup(&source, backup, None, &drop).await;
             let Some(first) = InterruptedRun::start(&store, write_index, interruption, extend).await else {
                 assert!(write_index >= 9, "{case}");
                 break;
@@ -291,7 +291,7 @@ async fn a_restore_beside_an_increment_has_no_insert_without_the_earlier_ones() 
     for number in 2..=INSERT_COUNT {
         write_named_insert(&database.store, InboxName { node_id: NodeId(1), number }).await;
     }
-    let extend = async |backup: &ObjectClient| extend_backup(&database.client, backup, &drop).await;
+    let extend = async |backup: &ObjectClient| extend_backup(&database.client, backup, None, &drop).await;
     // It has reserved every name, and has written the first inserts.
     let increment = InterruptedRun::start(&store, INSERT_COUNT as usize + 20, Interruption::Pause, extend).await;
     let restore = async |destination: &ObjectClient| restore_database(&backup, destination, None, &drop).await;
@@ -318,7 +318,7 @@ async fn an_interrupted_increment_changes_nothing_for_an_older_copy_in_its_prefi
             let store: Store = Arc::new(InMemory::new());
             let destination = ObjectClient::new(store.clone());
             back_up_database(&older, &destination, None, &drop).await.unwrap();
-            let extend = async |backup: &ObjectClient| extend_backup(&source, backup, &drop).await;
+            let extend = async |backup: &ObjectClient| extend_backup(&source, backup, None, &drop).await;
             let Some(first) = InterruptedRun::start(&store, write_index, interruption, extend).await else {
                 assert!(write_index >= 8, "{case}");
                 break;

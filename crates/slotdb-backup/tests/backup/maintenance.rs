@@ -101,7 +101,7 @@ async fn restore_refuses_a_time_within_a_recorded_lag_also_from_a_backup() {
     let mut lags = InvalidTimes::default();
     lags.add_ranges([time..=time]);
     database.store.put(&"time-lags".into(), encode_time_lags(&lags).into()).await.unwrap();
-    extend_backup(&database.client, &incremental_backup, &drop).await.unwrap();
+    extend_backup(&database.client, &incremental_backup, None, &drop).await.unwrap();
     back_up_database(&database.client, &full_backup, None, &drop).await.unwrap();
     let restore_time =
         async |source, time| restore_database(source, &create_destination().1, Some(LogPoint::Time(time)), &drop).await;
@@ -170,7 +170,7 @@ async fn backup_refuses_a_time_long_after_the_last_reading_of_its_source() {
         let log_time = time.add_offset_ms(-age_ms);
         let reading = ClockReading { log_time, wall_clock: log_time, store_time: log_time };
         database.store.put(&"lease".into(), lease.encode(Some(reading)).into()).await.unwrap();
-        extend_backup(&database.client, &incremental_backup, &drop).await.unwrap();
+        extend_backup(&database.client, &incremental_backup, None, &drop).await.unwrap();
         back_up_database(&database.client, &full_backup, None, &drop).await.unwrap();
         for source in [&incremental_backup, &full_backup] {
             let result = restore_database(source, &create_destination().1, Some(LogPoint::Time(time)), &drop).await;

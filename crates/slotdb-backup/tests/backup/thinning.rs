@@ -103,7 +103,7 @@ async fn an_incremental_backup_finishes_although_thinning_drops_every_recent_che
     }
     source.database.run_rounds(1).await;
     source.start_position = source.database.cursor.head.position;
-    let backup = async |client: &ObjectClient| extend_backup(client, &destination, &drop).await;
+    let backup = async |client: &ObjectClient| extend_backup(client, &destination, None, &drop).await;
     source.run_with_slow_tables(backup).await.unwrap();
     source.assert_complete_copy(recover_rows(&store).await, &destination).await;
 }

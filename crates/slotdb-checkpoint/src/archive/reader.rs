@@ -82,6 +82,21 @@ impl ArchiveReader {
         Ok(found.filter(|span| span.start.position <= position))
     }
 
+    /// The objects that hold or list the batches after `position`. It reads only the groups.
+    pub async fn list_objects(&self, archive: &Archive, position: Position) -> Result<Vec<Span>, StorageError> {
+        let (mut objects, mut spans) = (Vec::new(), Vec::from_iter(archive.iter_roots().cloned()));
+        while !spans.is_empty() {
+            spans.retain(|span| span.end.position > position);
+            let groups = spans.iter().filter(|span| span.kind == SpanKind::Group);
+            let children = futures::future::try_join_all(groups.map(|group| self.read_children(group))).await?;
+            objects.extend(std::mem::replace(
+                &mut spans,
+                children.iter().flat_map(|spans| spans.iter().cloned()).collect(),
+            ));
+        }
+        Ok(objects)
+    }
+
     /// The caller passes the span to [`Self::forget_section`] if the read fails.
     pub(super) fn start_read(&self, span: &Span) -> SectionRead {
         let create_read = || {

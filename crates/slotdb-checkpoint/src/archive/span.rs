@@ -76,6 +76,11 @@ impl Span {
         }
     }
 
+    /// Whether its object lists other objects, and holds no batch.
+    pub fn is_group(&self) -> bool {
+        self.kind == SpanKind::Group
+    }
+
     pub(super) fn may_write_any(&self, keyspaces: &[KeyspaceId]) -> bool {
         (self.keyspaces.as_ref()).is_none_or(|own| keyspaces.iter().any(|id| own.binary_search(id).is_ok()))
     }
@@ -106,7 +111,7 @@ impl Archive {
     }
 
     /// Gives up the batches up to `position`.
-    pub(crate) fn trim_roots(&mut self, position: Position) {
+    pub fn trim_roots(&mut self, position: Position) {
         self.roots.retain(|root| root.span.end.position > position);
     }
 

@@ -1,6 +1,7 @@
 //! `slotdb backup` and `slotdb restore`.
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -44,6 +45,9 @@ pub struct BackupArgs {
     /// If --to already holds a backup of this database, add what has been committed since.
     #[arg(long)]
     incremental: bool,
+    /// Delete the history of the backup that is older than this, up to one of its checkpoints [default: keep all].
+    #[arg(long, value_name = "DAYS", requires = "incremental", conflicts_with = "from_position")]
+    retain_days: Option<u16>,
 }
 
 #[derive(clap::Args)]
@@ -85,7 +89,8 @@ pub async fn run_backup(args: BackupArgs, source: &Source, printer: &mut Printer
                 if let Some(point) = history_start {
                     check_history_start(&source.client, destination, point).await?;
                 }
-                extend_backup(&source.client, destination, on_progress).await?
+                let retention = args.retain_days.map(|days| Duration::from_hours(24 * u64::from(days)));
+                extend_backup(&source.client, destination, retention, on_progress).await?
             }
             false => back_up_database(&source.client, destination, history_start, on_progress).await?,
         })
