@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, ready};
 use slotdb_format::block::{BlockSlice, Record, RowBlock};
 use slotdb_format::codec::{decode_value, encode_value};
 use slotdb_format::ids::{IntentId, KeyspaceId, NodeId, Position, Sequence, WriterId};
-use slotdb_format::log::{Batch, Entry, LogCursor, LogHead, StateKey};
+use slotdb_format::log::{Batch, Entries, Entry, LogCursor, LogHead, StateKey};
 use slotdb_format::model::*;
 use slotdb_format::segment::SegmentName;
 use slotdb_format::time::Timestamp;
@@ -107,6 +107,8 @@ pub struct TestDatabase {
     pub segments: Arc<MemorySegments>,
     /// If set, values of at least this size are submitted in segments.
     pub min_separated_bytes: Option<usize>,
+    /// How far the name of a segment is ahead of `time`.
+    pub segment_lead_ms: i64,
     segment_count: u64,
     /// Applies the batches with their values inline.
     follower: State,
@@ -122,6 +124,7 @@ impl TestDatabase {
         let mut database = Self {
             segments,
             min_separated_bytes: None,
+            segment_lead_ms: 0,
             segment_count: 0,
             sequencer: Sequencer::new(&state),
             state,
@@ -183,7 +186,7 @@ impl TestDatabase {
         let segment = build_segment(self.state.get_catalog(), std::slice::from_ref(&encoded), min_bytes);
         let Some(separated) = &segment.submissions[0] else { return encoded };
         self.segment_count += 1;
-        let name = SegmentName::new(self.time, NodeId(1), self.segment_count);
+        let name = SegmentName::new(self.time.add_offset_ms(self.segment_lead_ms), NodeId(1), self.segment_count);
         self.segments.objects.lock().insert(name, segment.object);
         separated.to_encoded(name)
     }
@@ -203,10 +206,10 @@ impl TestDatabase {
         }
     }
 
-    fn inline_batch(&self, batch: &Arc<Batch>) -> Arc<Batch> {
-        let references = Vec::from_iter(batch.entries.iter_references());
+    pub fn inline_entries(&self, entries: &Entries) -> Entries {
+        let references = Vec::from_iter(entries.iter_references());
         let values = block_on(self.segments.read_values(&references, ReadPriority::Background)).unwrap();
-        Arc::new(Batch { entries: batch.entries.inline_values(&mut values.into_iter()), ..**batch })
+        entries.inline_values(&mut values.into_iter())
     }
 
     pub fn get_status(&mut self, intent_id: IntentId) -> IntentStatus {
@@ -254,7 +257,7 @@ impl TestDatabase {
     pub fn commit_batch(&mut self) {
         if let Some(batch) = self.uncommitted.pop_front() {
             self.state.apply_batch(&batch);
-            self.follower.apply_batch(&self.inline_batch(&batch));
+            self.follower.apply_batch(&Arc::new(Batch { entries: self.inline_entries(&batch.entries), ..*batch }));
             self.sequencer.advance_state(self.state.get_view(), None);
             self.committed.push(batch);
         }

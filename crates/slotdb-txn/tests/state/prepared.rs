@@ -10,6 +10,7 @@ use proptest::prelude::*;
 use slotdb_format::ids::IntentId;
 use slotdb_format::log::{Entries, StoredOutcome};
 use slotdb_format::model::*;
+use slotdb_format::segment::SEGMENT_LIFETIME_MS;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::EncodedSubmission;
 use slotdb_txn::Sequencer;
@@ -27,6 +28,8 @@ struct Scenario {
     time: Timestamp,
     jobs: Vec<Job>,
     intents: BTreeMap<IntentId, Intent>,
+    /// Each of `intents` as its node has forwarded it.
+    forwarded: BTreeMap<IntentId, EncodedSubmission>,
     outcomes: Vec<(IntentId, StoredOutcome)>,
 }
 
@@ -34,8 +37,9 @@ impl Scenario {
     fn start(serial: TestDatabase) -> Self {
         let limits = SchedulerLimits { min_prepared_bytes: 0, min_compressed_bytes: usize::MAX, ..Default::default() };
         let (sequencer, time) = (Box::new(Sequencer::new(&serial.state)), serial.time);
-        let (now, jobs, intents, outcomes) = Default::default();
-        let mut scenario = Self { serial, scheduler: Scheduler::new(limits), now, time, jobs, intents, outcomes };
+        let (now, jobs, intents, forwarded, outcomes) = Default::default();
+        let mut scenario =
+            Self { serial, scheduler: Scheduler::new(limits), now, time, jobs, intents, forwarded, outcomes };
         scenario.send_command(Command::FinishSearch { started_at: Instant::NEVER, has_damaged_object: false });
         scenario.send_command(Command::Start { sequencer, inherited: Vec::new() });
         scenario
@@ -71,7 +75,7 @@ impl Scenario {
         for entry in entries.iter() {
             match entry.get_origin() {
                 Some(origin) => {
-                    self.serial.sequence(Vec::new(), &self.intents[&origin.intent_id]);
+                    self.serial.sequence_forwarded(&self.forwarded[&origin.intent_id]);
                     self.outcomes.push((origin.intent_id, origin.outcome));
                 }
                 None => self.serial.sequencer.append_tick(time),
@@ -79,12 +83,19 @@ impl Scenario {
         }
         self.serial.close_batch();
         let expected = self.serial.uncommitted.back().unwrap();
-        assert_eq!((time, entries), (expected.time, &expected.entries));
+        // Only a sequencer whose load was overtaken by a write logs that row inline.
+        let inlined = [entries, &expected.entries].map(|entries| self.serial.inline_entries(entries));
+        assert_eq!((time, &inlined[0]), (expected.time, &inlined[1]));
     }
 
     fn submit_intents(&mut self, intents: Vec<Intent>) {
         self.intents.extend(intents.iter().map(|intent| (intent.id, intent.clone())));
-        let encode = |intent| EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent });
+        let encode = |intent: Intent| {
+            let forwarded = self.forwarded.entry(intent.id);
+            forwarded
+                .or_insert_with(|| self.serial.separate_values(&Submission { unfolded: Vec::new(), intent }))
+                .clone()
+        };
         let submissions = intents.into_iter().map(encode).collect();
         self.send_command(Command::Submit { submissions, inbox_name: None, received_at: self.now });
     }
@@ -164,6 +175,28 @@ fn only_a_hold_that_read_an_uncommitted_row_is_evaluated_again() {
     scenario.commit_all();
     let are_committed = scenario.outcomes.iter().map(|(_, outcome)| *outcome == StoredOutcome::Committed);
     assert_eq!(Vec::from_iter(are_committed), [true, true, true, false, false, true]);
+}
+
+#[test]
+fn entry_of_a_worker_is_appended_only_until_its_segment_expires() {
+    // The delays are before the worker starts, and before the batch does.
+    for (delays_ms, expected_count) in
+        [([SEGMENT_LIFETIME_MS, 0], 1), ([SEGMENT_LIFETIME_MS + 1, 0], 0), ([SEGMENT_LIFETIME_MS, 1], 0)]
+    {
+        let mut scenario = start_with_known_writer(TestDatabase::new());
+        scenario.serial.min_separated_bytes = Some(1);
+        scenario.outcomes.clear();
+        scenario.time.0 += delays_ms[0];
+        scenario.submit_operations([insert_seat(1, "[1]")]);
+        scenario.time.0 += delays_ms[1];
+        scenario.send_command(Command::AppendTick);
+        scenario.commit_all();
+        assert_eq!(
+            (scenario.outcomes.len(), scenario.take_counts().0),
+            (expected_count, expected_count as u64),
+            "{delays_ms:?}"
+        );
+    }
 }
 
 #[test]
@@ -267,7 +300,12 @@ fn intent_aborted_while_a_worker_runs_writes_nothing() {
 proptest! {
     #[test]
     fn batches_equal_those_of_serial_evaluation(steps in vec(generate_step(), 1..300)) {
-        run_history(steps);
+        run_history(steps, None);
+    }
+
+    #[test]
+    fn batches_with_references_equal_those_of_serial_evaluation(steps in vec(generate_step(), 1..300)) {
+        run_history(steps, Some(1));
     }
 }
 
@@ -281,14 +319,16 @@ fn the_comparison_detects_planted_bugs() {
         set_planted_bug(Some(bug));
         let mut runner = proptest::test_runner::TestRunner::deterministic();
         let mut histories = (0..200).map(|_| vec(generate_step(), 300).new_tree(&mut runner).unwrap().current());
-        let is_detected = histories.any(|steps| std::panic::catch_unwind(|| run_history(steps)).is_err());
+        let is_detected = histories.any(|steps| std::panic::catch_unwind(|| run_history(steps, None)).is_err());
         assert!(is_detected, "{bug:?} was not detected");
     }
 }
 
 /// The steps that read or replace the leader finish a job here.
-fn run_history(steps: Vec<Step>) {
+fn run_history(steps: Vec<Step>, min_separated_bytes: Option<usize>) {
     let mut serial = TestDatabase::new();
+    // No node stores the values of an expired segment again here.
+    (serial.min_separated_bytes, serial.segment_lead_ms) = (min_separated_bytes, 1 << 40);
     serial.commit(create_index("seats", "u", true));
     let mut scenario = Scenario::start(serial);
     for step in steps {

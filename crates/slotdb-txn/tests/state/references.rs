@@ -222,3 +222,28 @@ fn an_update_of_a_row_that_is_replaced_during_each_load_finishes() {
     database.commit(write_rows([put_seat(1, "[]")]));
     assert_eq!(count_last_references(&database), 1);
 }
+
+#[test]
+fn a_separated_submission_is_no_request_of_a_client() {
+    let forwarded = separate_operation(&mut create_database(), 1, write_rows([put_seat(1, "[1]")]));
+    assert!(forwarded.decode().is_err() && forwarded.borrow_insert().is_none());
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn the_tests_detect_planted_bugs() {
+    use slotdb_format::planted_bugs::{PlantedBug, set_planted_bug};
+
+    let cases: [(PlantedBug, fn()); 6] = [
+        (PlantedBug::IgnoreSegmentExpiry, a_segment_that_expires_during_a_load_gets_no_verdict),
+        (PlantedBug::CopyReference, a_value_of_an_earlier_intent_is_logged_inline),
+        (PlantedBug::ReferenceInConflict, inserts_are_compared_by_their_bytes_and_a_conflict_holds_its_value),
+        (PlantedBug::CompareReferences, inserts_are_compared_by_their_bytes_and_a_conflict_holds_its_value),
+        (PlantedBug::TrustStaleIndexKeys, an_index_that_is_created_during_the_put_gets_the_row),
+        (PlantedBug::IgnoreOwnCheckpoint, a_layer_that_spans_the_checkpoint_outlives_its_segments),
+    ];
+    for (bug, run_test) in cases {
+        set_planted_bug(Some(bug));
+        assert!(std::panic::catch_unwind(run_test).is_err(), "{bug:?} was not detected");
+    }
+}

@@ -8,6 +8,7 @@ use futures::executor::block_on;
 use slotdb_format::ids::{NodeId, WriterId};
 use slotdb_format::log::Batch;
 use slotdb_format::model::*;
+use slotdb_format::segment::{MAX_REFERENCED_BYTES, SEGMENT_LIFETIME_MS};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::EncodedSubmission;
@@ -26,6 +27,8 @@ struct Scenario {
     loads: Vec<Load>,
     jobs: Vec<Job>,
     batches: Vec<Arc<Batch>>,
+    /// A report has made the nodes send their submissions again.
+    has_overflowed: bool,
 }
 
 impl Scenario {
@@ -44,6 +47,7 @@ impl Scenario {
             loads,
             jobs,
             batches,
+            has_overflowed: false,
         };
         scenario.send_command(Command::AdvanceTime {
             time: database.time,
@@ -75,6 +79,9 @@ impl Scenario {
                         time,
                         entries: entries.entries,
                     }));
+                }
+                SchedulerOutput::Report(Report::Progress { backlog, .. }) => {
+                    self.has_overflowed |= backlog.has_overflowed
                 }
                 SchedulerOutput::Report(_) => {}
                 SchedulerOutput::Compute(job) => self.jobs.push(job),
@@ -575,4 +582,50 @@ fn confirmation_passes_the_bulk_rows_of_its_own_writer() {
         let row_count = count_bulk_rows_before(create_confirmation(check_count, value_bytes));
         assert!(row_count < 100, "row_count is {row_count} for check_count {check_count}");
     }
+}
+
+/// `operation` is intent `sequence` of writer 1, with all values in a segment.
+fn separate_operation(database: &mut TestDatabase, sequence: u64, operation: Operation) -> EncodedSubmission {
+    database.min_separated_bytes = Some(1);
+    database.separate_values(&Submission { unfolded: Vec::new(), intent: create_intent(1, sequence, 0, operation) })
+}
+
+#[test]
+fn batch_references_at_most_its_limit_and_separated_values_are_not_paced() {
+    let mut database = TestDatabase::new();
+    let submissions = (0..70).map(|key| separate_operation(&mut database, key as u64, put_large_row(key))).collect();
+    let mut scenario = Scenario::start(database);
+    scenario.send_command(Command::Submit { submissions, inbox_name: None, received_at: scenario.now });
+    assert_eq!(scenario.close_batches(3).len(), 70);
+    let sizes = Vec::from_iter(scenario.batches.iter().map(|batch| batch.entries.get_referenced_bytes()));
+    assert!(sizes.iter().all(|size| (1..=MAX_REFERENCED_BYTES).contains(size)), "{sizes:?}");
+}
+
+#[test]
+fn copy_with_a_new_segment_is_requested_again_if_it_was_merged_into_an_expired_one() {
+    let mut database = TestDatabase::new();
+    database.flush_to_checkpoint();
+    let expiring = separate_operation(&mut database, 0, put_small_row(1));
+    let later_time = Timestamp(database.time.0 + SEGMENT_LIFETIME_MS + 1);
+    database.segment_lead_ms = later_time.get_offset_ms(database.time);
+    let renewed = separate_operation(&mut database, 0, put_small_row(1));
+    let mut scenario = Scenario::start(database);
+    let submit = |submission| Command::Submit {
+        submissions: vec![submission].into(),
+        inbox_name: None,
+        received_at: Instant(1),
+    };
+    scenario.send_command(submit(expiring));
+    scenario.send_command(Command::AdvanceTime {
+        time: later_time,
+        awaited_time: Timestamp(0),
+        clock: Default::default(),
+    });
+    scenario.send_command(submit(renewed.clone()));
+    scenario.finish_loads();
+    assert_eq!((scenario.close_batch(), scenario.has_overflowed), (vec![], true));
+    scenario.send_command(submit(renewed));
+    scenario.finish_loads();
+    scenario.commit_batches();
+    assert_eq!(scenario.get_text("seats", 1), "1");
 }
