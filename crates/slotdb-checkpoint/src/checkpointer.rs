@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use slotdb_format::collections::HashSet;
 use slotdb_format::ids::Position;
-use slotdb_format::log::{CommittedBatch, LogCursor, LogHead};
+use slotdb_format::log::{CommittedBatch, LogCursor};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
+use slotdb_lsm::compaction::TreeWriter;
 use slotdb_txn::SealedLayer;
 
 use crate::archive::ArchiveWriter;
 use crate::collect::CollectionProgress;
 use crate::engine::Engine;
+use crate::jobs::{FlushPlan, FlushQueue, JobConfig, JobNetwork, JobPool, JobWorker, LayerMailbox};
 use crate::ports::{CheckpointBucket, StorageError};
 use crate::publish::{Publication, publish_record};
 use crate::purge::BaseJob;
@@ -28,18 +30,15 @@ const MAX_COLLECTION_DELAY_MS: u64 = 240_000;
 const MIN_IDLE_INTERVAL_MS: u64 = 5000;
 /// Bounds a checkpoint's size while collection fails. An object that is forgotten is deleted when it expires.
 const MAX_REPLACED_OBJECTS: usize = 4096;
-/// Bounds the memory of one attempt, and the uploads that its failure discards. They take 40 s at 100 Mbit/s.
-const MAX_LAYER_BYTES: usize = 256 << 20;
 
-/// Dropping it cancels its compactions and its part of a purge.
+/// Dropping it cancels its jobs, its compactions and its part of a purge.
 pub struct Checkpointer {
     pub engine: Engine,
     /// The last result of a collection in this process.
     pub collected: CollectionProgress,
     /// The next checkpoint archives it, unless another has done so.
     pub slot_step: Option<SlotStep>,
-    /// A checkpoint takes the oldest layers that fit this size, and at least one.
-    pub max_layer_bytes: usize,
+    flush_queue: FlushQueue,
     archive_writer: ArchiveWriter,
     retention: Retention,
     base_job: Option<BaseJob>,
@@ -61,12 +60,16 @@ pub struct SlotStep {
 }
 
 impl Checkpointer {
-    pub fn new(engine: Engine, archive_writer: ArchiveWriter, retention: Retention) -> Self {
+    /// Its jobs run on `worker`, which is this node's, and on the nodes of `network`.
+    pub fn new(worker: JobWorker, network: Option<Arc<dyn JobNetwork>>, retention: Retention) -> Self {
+        let (run_writer, archive_writer) = (worker.run_writer.clone(), worker.archive_writer.clone());
+        let pool = Arc::new(JobPool::new(worker, network));
+        let engine = Engine::new(TreeWriter::from_run_writer(run_writer, Some(pool.clone())));
         Self {
             engine,
             collected: Default::default(),
             slot_step: None,
-            max_layer_bytes: MAX_LAYER_BYTES,
+            flush_queue: FlushQueue::new(JobConfig::default(), pool),
             archive_writer,
             retention,
             base_job: None,
@@ -77,8 +80,17 @@ impl Checkpointer {
         }
     }
 
-    /// Publishes a checkpoint of the oldest `layers` that the newest checkpoint lacks. Returns `None` if it
-    /// lacks none, or if another process moved the floor past it. Overwrites the floor at most once.
+    pub fn set_job_config(&mut self, config: JobConfig) {
+        self.flush_queue.config = config;
+    }
+
+    /// While [`Self::write_checkpoint`] runs, it starts the jobs of the layers in `mailbox`.
+    pub fn set_mailbox(&mut self, mailbox: Arc<LayerMailbox>) {
+        self.flush_queue.mailbox = mailbox;
+    }
+
+    /// Publishes a checkpoint of the oldest `layers` that the newest checkpoint lacks, and starts jobs for the others.
+    /// Returns `None` if it lacks none, or if another process moved the floor past it. Overwrites the floor at most once.
     ///
     /// The caller then passes the published record to [`Self::start_background_work`].
     pub async fn write_checkpoint(
@@ -87,22 +99,24 @@ impl Checkpointer {
         layers: &[Arc<SealedLayer>],
     ) -> Result<Option<Publication>, StorageError> {
         let Newest { record: parent, floor_condition } = read_newest(bucket).await?;
-        let parent_head = parent.cursor.head;
-        let layers =
-            &layers[layers.partition_point(|layer| layer.get_cursor().head.position <= parent_head.position)..];
-        let total_bytes = layers.iter().scan(0, |total_bytes, layer| {
-            *total_bytes += layer.get_memory_bytes();
-            Some(*total_bytes)
-        });
-        let layer_count = total_bytes.take_while(|total_bytes| *total_bytes <= self.max_layer_bytes).count().max(1);
-        let layers = layers.get(..layer_count).unwrap_or_default();
-        let Some(last_layer) = layers.last() else { return Ok(None) };
+        let max_run_count = self.engine.get_run_writer().get_config().max_run_count;
+        let max_job_count = max_run_count.saturating_sub(parent.decode_manifest()?.runs.len());
+        let Some(FlushPlan { layers, own_batches, outputs, end }) =
+            self.flush_queue.plan_checkpoint(&parent, layers, max_job_count).await?
+        else {
+            return Ok(None);
+        };
+        let last_layer = &layers[layers.len() - 1];
         let (cursor, catalog) = (advance_cursor(parent.cursor, last_layer.get_cursor()), last_layer.get_catalog());
-        let batches = collect_batches(layers, parent_head, cursor.head)?;
+        let (flushed_runs, flushed_spans): (Vec<_>, Vec<_>) =
+            outputs.into_iter().map(|output| (output.run, output.spans)).unzip();
+        let (flushed_spans, worker) = (flushed_spans.concat(), self.flush_queue.pool.worker.clone());
+        let inlining = worker.inline_batches(own_batches);
+        let batches = self.flush_queue.start_offered_jobs_until(end, parent.number.next(), inlining).await?;
 
         let mut history = parent.history.clone();
         history.checkpoints.push(parent.to_retained());
-        history.log_bytes += sum_log_bytes(&batches);
+        history.log_bytes += sum_log_bytes(&batches) + flushed_spans.iter().map(|span| span.log_bytes).sum::<u64>();
         history.purge.restart_if_unhashed(&parent, &self.engine).await?;
         history.purge.observe_collection(self.collected.purge_position);
         history.purge.start_purge(catalog.get_purge_position(), self.failed_purge_position);
@@ -113,16 +127,22 @@ impl Checkpointer {
         let unarchived_start = history.unarchived.map(|unarchived| unarchived.start);
         let (writer, slot_step, erased_time) =
             (&self.archive_writer, self.slot_step.take(), history.purge.get_erased_time());
-        let (new_spans, maintenance, written) = futures::join!(
-            writer.write_batches(parent_head, &batches),
+        let writing = futures::future::join3(
+            writer.write_batches(parent.cursor.head, &batches),
             maintain_archive(writer, &mut history, slot_step, &parent, recent.cursor.head.position),
-            self.engine.write_layers(&parent, layers, erased_time),
+            self.engine.write_layers(&parent, layers, &batches, flushed_runs, erased_time),
         );
+        let (new_spans, maintenance, written) =
+            self.flush_queue.start_offered_jobs_until(end, parent.number.next(), writing).await;
+        drop(batches);
         let (mut written, ()) = (written?, maintenance?);
         match new_spans {
             Err(_) if is_planted(PlantedBug::CollectBeforeArchiving) => {}
             new_spans => history.archive.insert_spans(new_spans?),
         }
+        history.archive.insert_spans(flushed_spans);
+        let unsettled_generation = self.flush_queue.find_unsettled_generation(end.position);
+        written.state.settled_below = unsettled_generation.into_iter().fold(written.state.settled_below, Ord::min);
         history.replaced_objects.retain(|(number, _)| *number > self.collected.number);
         history.replaced_objects.truncate(MAX_REPLACED_OBJECTS);
         history.purge.observe_tables(cursor.head, written.swept_position, written.has_due_garbage);
@@ -246,23 +266,6 @@ async fn maintain_archive(
 
 fn sum_log_bytes(batches: &[CommittedBatch]) -> u64 {
     batches.iter().map(|batch| batch.get_byte_count() as u64).sum()
-}
-
-/// The batches of `layers` from `start` to `end`.
-fn collect_batches(
-    layers: &[Arc<SealedLayer>],
-    start: LogHead,
-    end: LogHead,
-) -> Result<Vec<CommittedBatch>, StorageError> {
-    let batches = layers.iter().flat_map(|layer| layer.get_batches());
-    let batches: Vec<_> = batches.filter(|batch| batch.get_head().position > start.position).cloned().collect();
-    match batches.iter().try_fold(start, |head, batch| batch.header.extends(&head).then(|| batch.get_head())) {
-        Some(head) if head == end => Ok(batches),
-        _ => Err(StorageError::InvalidArgument(format!(
-            "the layers do not continue the log from the newest checkpoint at position {} to position {}",
-            start.position, end.position
-        ))),
-    }
 }
 
 /// When the checkpoint at `time` needs a successor, even if that has no change.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use slotdb_format::ids::{CheckpointNumber, Position};
 use slotdb_format::log::{CommittedBatch, LogCursor, LogHead};
 use slotdb_format::time::Timestamp;
-use slotdb_lsm::compaction::{RowSource, Spawner, TreeHead, TreeWriter, WrittenTree};
+use slotdb_lsm::compaction::{RowSource, RunWriter, Spawner, TableRun, TreeHead, TreeWriter, WrittenTree};
 use slotdb_lsm::table::Manifest;
-use slotdb_txn::{Catalog, Checkpoint, SealedLayer, State, collect_changes, collect_sweep_changes};
+use slotdb_txn::{Catalog, Checkpoint, SealedLayer, State, collect_changes, collect_sweep_changes, collect_table_rows};
 
 use crate::ports::StorageError;
 use crate::record::{CheckpointRecord, EngineState};
@@ -43,7 +43,7 @@ impl Engine {
         catalog: &Catalog,
     ) -> Result<EngineState, StorageError> {
         let head = create_tree_head(parent.number.next(), head, catalog, None);
-        Ok(self.write_tree(parent, changes, head).await?.state)
+        Ok(self.write_tree(parent, changes, Vec::new(), head).await?.state)
     }
 
     /// The unpublished successor of `parent` that has the entries of `batches`, which follow it. Its history is unchanged.
@@ -55,9 +55,9 @@ impl Engine {
         let Some(head) = batches.last().map(CommittedBatch::get_head) else { return Ok(parent) };
         self.start_compactions(&parent)?;
         let (mut state, cursor) = (State::new(self.open_checkpoint(&parent)?), LogCursor { head, ..parent.cursor });
-        batches.into_iter().for_each(|batch| state.apply_batch(&batch.batch));
+        batches.iter().for_each(|batch| state.apply_batch(&batch.batch));
         state.seal_layer(cursor);
-        let engine = self.write_layers(&parent, &state.get_sealed_layers(), None).await?.state;
+        let engine = self.write_layers(&parent, &state.get_sealed_layers(), &batches, Vec::new(), None).await?.state;
         let (number, catalog) = (parent.number.next(), state.get_catalog().clone());
         Ok(CheckpointRecord { number, cursor, catalog, engine, ..parent })
     }
@@ -80,7 +80,11 @@ impl Engine {
 
     /// The spawners of checkpoints and of compactions.
     pub fn get_spawners(&self) -> [Spawner; 2] {
-        self.writer.get_spawners()
+        self.get_run_writer().get_spawners()
+    }
+
+    pub fn get_run_writer(&self) -> &RunWriter {
+        self.writer.get_run_writer()
     }
 
     /// An engine for another chain of checkpoints. All its work yields to this one's checkpoints.
@@ -88,15 +92,19 @@ impl Engine {
         Self { writer: self.writer.fork() }
     }
 
-    /// As [`Self::write_changes`], for the entries that `layers` have after `parent`.
+    /// As [`Self::write_changes`], for the entries that `layers` have after `parent`. The rows of their tables and
+    /// indexes come from `batches`, which follow `parent`, and from the runs that jobs have written for the rest, oldest first.
     pub(crate) async fn write_layers(
         &mut self,
         parent: &CheckpointRecord,
         layers: &[Arc<SealedLayer>],
+        batches: &[CommittedBatch],
+        flushed_runs: Vec<TableRun>,
         erased_time: Option<Timestamp>,
     ) -> Result<WrittenState, StorageError> {
         let base = self.open_checkpoint(parent)?;
         let mut changes = collect_changes(&base, layers).await?;
+        changes.sources.extend(collect_table_rows(batches.iter().map(|batch| &*batch.batch)));
         let purge = parent.history.purge;
         let rewritten_position = if purge.is_collecting() { purge.position } else { purge.finished_position };
         if let Some(change) = base.mark_unhashed_purge(rewritten_position).await? {
@@ -105,7 +113,7 @@ impl Engine {
         let (head, catalog) =
             layers.last().map_or((base.cursor.head, base.catalog), |last| (last.get_cursor().head, last.get_catalog()));
         let tree_head = create_tree_head(parent.number.next(), head, &catalog, erased_time);
-        let mut written = self.write_tree(parent, changes.sources, tree_head).await?;
+        let mut written = self.write_tree(parent, changes.sources, flushed_runs, tree_head).await?;
         written.state.next_due_at = changes.is_sweep_pending.then_some(head.time).or(written.state.next_due_at);
         written.state.has_hashed_keys |= changes.has_hashed_keys;
         Ok(WrittenState { swept_position: changes.swept_position, ..written })
@@ -140,10 +148,13 @@ impl Engine {
         &mut self,
         parent: &CheckpointRecord,
         changes: Vec<Box<dyn RowSource>>,
+        flushed_runs: Vec<TableRun>,
         head: TreeHead,
     ) -> Result<WrittenState, StorageError> {
-        let WrittenTree { manifest, settled_below, compaction_due_at, has_due_garbage } =
-            self.writer.write_tree(parent.decode_manifest()?, parent.engine.settled_below, changes, head).await?;
+        let WrittenTree { manifest, settled_below, compaction_due_at, has_due_garbage } = self
+            .writer
+            .write_tree(parent.decode_manifest()?, parent.engine.settled_below, changes, flushed_runs, head)
+            .await?;
         let state = create_state(parent, &manifest, settled_below, compaction_due_at);
         Ok(WrittenState { state, swept_position: None, has_due_garbage })
     }
@@ -165,7 +176,7 @@ fn create_state(
     }
 }
 
-fn create_tree_head(
+pub(crate) fn create_tree_head(
     number: CheckpointNumber,
     head: LogHead,
     catalog: &Catalog,

@@ -8,6 +8,7 @@ use futures::Stream;
 use futures::future::BoxFuture;
 use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::Position;
+use slotdb_format::segment::SegmentError;
 use slotdb_format::store::{PutCondition, StoredObject};
 use slotdb_log::LogError;
 use slotdb_lsm::LoadError;
@@ -72,6 +73,16 @@ pub enum StorageError {
     Engine(String),
     #[error("{0}")]
     InvalidArgument(String),
+}
+
+impl From<SegmentError> for StorageError {
+    fn from(error: SegmentError) -> Self {
+        match error {
+            SegmentError::Unavailable(message) => Self::Unavailable(message),
+            SegmentError::Missing(name) => Self::Missing { path: name.to_string() },
+            SegmentError::Damaged(name, source) => Self::Damaged { path: name.to_string(), source },
+        }
+    }
 }
 
 impl From<TableError> for StorageError {

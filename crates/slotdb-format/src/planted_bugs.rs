@@ -124,6 +124,18 @@ pub enum PlantedBug {
     StopCollectingWhenIdle,
     /// A checkpoint raises the floor although the PUT of its archive object has failed.
     CollectBeforeArchiving,
+    /// A flush job omits the rows that a range deletion after its range covers.
+    FlushJobUsesLaterTombstones,
+    /// A flush job omits removals although its range may not start at the parent checkpoint.
+    FlushJobDropsRemovals,
+    /// The runs of one checkpoint lie below those of earlier positions.
+    StackFlushedRunsInReverse,
+    /// A checkpoint includes a finished flush job although an earlier one is still running.
+    PublishAfterFlushGap,
+    /// A checkpoint declares the generation of a flush job that it does not include settled.
+    CollectFlushJobOutput,
+    /// A job waits for its first node without a limit.
+    NeverRepeatJob,
     /// The sequencer takes an intent of a writer whose record is deleted.
     AcceptRetiredWriter,
     RetireWithoutInboxSearch,

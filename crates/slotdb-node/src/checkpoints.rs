@@ -13,6 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::NodeError;
 use crate::context::Context;
 use crate::inputs::Event;
+use crate::jobs::PeerJobNetwork;
 use crate::reads::run_history_read;
 
 pub struct Checkpoints {
@@ -37,6 +38,10 @@ impl Checkpoints {
         let (service, checkpoint) = result
             .map_err(|error| NodeError::Internal(error.to_string()))?
             .map_err(|error| NodeError::from_bucket(&options.bucket, &error))?;
+        context
+            .jobs
+            .get_or_init(|| service.get_jobs().clone())
+            .set_network(Arc::new(PeerJobNetwork(context.peer_client.clone())));
         let observer_context = context.clone();
         service.observe_tasks(move |task, is_success| {
             observer_context.inputs.push_completion(Event::Input(Input::TaskEnded { task, is_success }));

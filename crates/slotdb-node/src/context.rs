@@ -34,6 +34,8 @@ pub struct Context {
     pub zonal: Zonal,
     pub store_access: StoreAccess,
     pub peer_client: Arc<RequestClient>,
+    /// Set once the first checkpoint is open.
+    pub jobs: OnceLock<Arc<slotdb_store::JobService>>,
     /// The addresses of former peers that a task is watching.
     pub watched_addresses: Mutex<HashSet<String>>,
     pub inputs: InputQueue,
@@ -71,6 +73,7 @@ impl Context {
         let cancellation = CancellationToken::new();
         Arc::new_cyclic(|context| Self {
             peer_client: Arc::new(RequestClient::new(context.clone())),
+            jobs: OnceLock::new(),
             inputs: InputQueue::default(),
             clients: ClientRegistry::new(runtimes.client.metrics().num_workers()),
             reads: ReadExecutor::new(runtimes.client.metrics().num_workers()),

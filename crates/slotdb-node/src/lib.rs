@@ -17,6 +17,7 @@ mod faults;
 mod handle;
 mod identity;
 mod inputs;
+mod jobs;
 mod mirror;
 mod options;
 mod peer_requests;

@@ -7,8 +7,9 @@ use slotdb_cluster::wire::requests::{PeerRequest, PeerResponse};
 use crate::context::Context;
 
 /// Runs on the commit runtime, so it must move CPU work elsewhere. It is dropped when the sender cancels.
-pub async fn handle_peer_request(_context: Arc<Context>, request: PeerRequest) -> PeerResponse {
+pub async fn handle_peer_request(context: Arc<Context>, request: PeerRequest) -> PeerResponse {
     match request {
         PeerRequest::Echo(bytes) => PeerResponse::Echo(bytes),
+        PeerRequest::Job(job) => PeerResponse::Job(crate::jobs::handle_job(&context, job).await),
     }
 }

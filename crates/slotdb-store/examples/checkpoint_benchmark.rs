@@ -19,7 +19,7 @@ use slotdb_format::log::{Batch, Effect, EntriesBuilder, Entry, LogHead, StateKey
 use slotdb_format::model::{Key, Value};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::Layer;
-use slotdb_lsm::compaction::{RowSource, TreeConfig};
+use slotdb_lsm::compaction::{TreeConfig, select_rows};
 use slotdb_store::{ObjectClient, StorageConfig, create_table_cache, start_engine};
 use tokio::task::spawn_blocking;
 
@@ -51,7 +51,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         let layers = futures::future::try_join_all(std::mem::replace(&mut next_layers, start_layers(second))).await?;
         interval.tick().await;
         let batches = layers.iter().flat_map(|layer| layer.list_batches(layer.start_position));
-        let changes: Vec<Box<dyn RowSource>> = batches.map(|batch| Box::new(batch) as _).collect();
+        let changes = select_rows(batches.collect(), |_| true);
         let position = Position(second * LAYERS_PER_SECOND * layer_rows);
         let (head, write_started_at) =
             (LogHead { position, time: Timestamp(second * 1000), ..LogHead::default() }, Instant::now());

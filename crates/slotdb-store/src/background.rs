@@ -4,8 +4,11 @@ use std::future::Future;
 use std::sync::Arc;
 
 use futures::task::{FutureObj, Spawn, SpawnError};
-use slotdb_checkpoint::{ArchiveConfig, ArchiveStore, ArchiveWriter, Checkpointer, Engine, Retention, StorageError};
+use slotdb_checkpoint::{
+    ArchiveConfig, ArchiveStore, ArchiveWriter, Checkpointer, Engine, JobCounters, JobWorker, Retention, StorageError,
+};
 use slotdb_lsm::compaction::{Spawner, TreeConfig, TreeWriter};
+use slotdb_lsm::segments::{NoSegments, SegmentReader};
 use slotdb_lsm::table::TableCache;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::AbortOnDropHandle;
@@ -19,15 +22,31 @@ pub fn start_engine(cache: Arc<TableCache>, config: TreeConfig) -> Result<Engine
     Ok(Engine::new(TreeWriter::new(config, cache, spawners, rand::random())))
 }
 
-/// A checkpointer that archives to `store` on the threads of `engine`.
+/// A worker that archives to `store`, on the threads of `engine`.
+pub fn create_worker(
+    engine: &Engine,
+    store: Arc<dyn ArchiveStore>,
+    config: ArchiveConfig,
+    segment_reader: Arc<dyn SegmentReader>,
+    counters: Arc<JobCounters>,
+) -> JobWorker {
+    let [spawner, _] = engine.get_spawners();
+    JobWorker::new(
+        engine.get_run_writer().clone(),
+        ArchiveWriter::new(config, store, spawner, rand::random()),
+        segment_reader,
+        counters,
+    )
+}
+
+/// A checkpointer without other nodes that archives to `store`, on the threads of `engine`.
 pub fn start_checkpointer(
     engine: Engine,
     store: Arc<dyn ArchiveStore>,
     config: ArchiveConfig,
     retention: Retention,
 ) -> Checkpointer {
-    let [spawner, _] = engine.get_spawners();
-    Checkpointer::new(engine, ArchiveWriter::new(config, store, spawner, rand::random()), retention)
+    Checkpointer::new(create_worker(&engine, store, config, Arc::new(NoSegments), Arc::default()), None, retention)
 }
 
 /// The threads end when the last clone of the result is dropped.

@@ -7,6 +7,7 @@ mod config;
 mod deletion;
 mod hedge;
 mod history;
+mod jobs;
 mod machine_clock;
 mod object_client;
 mod read_budgets;
@@ -15,7 +16,7 @@ mod sizes;
 mod tables;
 mod zonal;
 
-pub use background::{start_checkpointer, start_engine, start_threads};
+pub use background::{create_worker, start_checkpointer, start_engine, start_threads};
 pub use bucket::retry::RETRY_TIMEOUT;
 pub use bucket::{
     Bucket, BucketError, BucketOptions, Credentials, MirrorAccess, RequestCounts, RequestOutcome, TimedRequest,
@@ -23,11 +24,12 @@ pub use bucket::{
 };
 pub use config::StorageConfig;
 pub use history::{HistoryScanner, LogScanner, recover_state};
+pub use jobs::JobService;
 pub use machine_clock::{read_monotonic_clock, read_wall_clock};
 pub use object_client::ObjectClient;
 pub use service::{CheckpointService, LogEnd};
 pub use sizes::estimate_sizes;
-pub use slotdb_checkpoint::StorageError;
+pub use slotdb_checkpoint::{JobCounters, JobNetwork, JobWorker, StorageError};
 pub use slotdb_history::{UncopiedBatches, read_complete_below};
 pub use tables::create_table_cache;
 pub use zonal::{ZonalBuckets, ZonalOptions, parse_url_path};

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use slotdb_checkpoint::{
-    ArchiveConfig, CheckpointRecord, CollectionProgress, Publication, PurgeStage, Retention, StorageError, read_floor,
-    read_newest,
+    CheckpointRecord, Checkpointer, CollectionProgress, LayerMailbox, Publication, PurgeStage, Retention, StorageError,
+    read_floor, read_newest,
 };
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogHead};
@@ -20,7 +20,6 @@ use slotdb_format::store::CheckpointTask;
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_history::{DEFAULT_STEP_BYTES, History, read_slot_step};
-use slotdb_lsm::compaction::TreeConfig;
 use slotdb_lsm::table::{TableCache, TableReader};
 use slotdb_txn::{Catalog, Checkpoint, SealedLayer};
 use tokio::sync::{Notify, watch};
@@ -29,7 +28,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::background::BackgroundRuntime;
 use crate::collection::{Publications, run_collector, run_zonal_collectors};
-use crate::{ObjectClient, StorageConfig, create_table_cache, start_checkpointer, start_engine};
+use crate::{JobService, ObjectClient, StorageConfig, create_table_cache};
 
 /// A node holds its memory layers until it sees their checkpoint, so it polls this often in each
 /// interval between checkpoints, within `MIN_POLL_INTERVAL..=MAX_POLL_INTERVAL`.
@@ -67,12 +66,15 @@ struct Shared {
     client: ObjectClient,
     cache: Arc<TableCache>,
     history: History<ObjectClient>,
+    jobs: Arc<JobService>,
     retention: Retention,
     newest: watch::Sender<Arc<CheckpointRecord>>,
     poll_requested: Notify,
     is_reload_requested: AtomicBool,
     applied_position: AtomicU64,
     pending_layers: Mutex<Vec<Arc<SealedLayer>>>,
+    /// Has the same layers, for a checkpoint that is being written.
+    mailbox: Arc<LayerMailbox>,
     write_requested: Notify,
     collected: watch::Sender<CollectionProgress>,
     /// See [`erase_purged_copies`].
@@ -104,6 +106,7 @@ impl CheckpointService {
         let shared = Arc::new(Shared {
             task_observer: OnceLock::new(),
             history: History::new(client.clone(), cache.clone(), DEFAULT_STEP_BYTES),
+            jobs: Arc::new(JobService::new(client.clone(), cache.clone(), Arc::new(slotdb_lsm::segments::NoSegments))),
             client,
             cache,
             retention: Retention { default_ms, ..Retention::default() },
@@ -112,6 +115,7 @@ impl CheckpointService {
             is_reload_requested: AtomicBool::new(false),
             applied_position: AtomicU64::new(u64::MAX),
             pending_layers: Mutex::default(),
+            mailbox: Arc::default(),
             write_requested: Notify::new(),
             collected: watch::Sender::default(),
             erasure_generation: Mutex::default(),
@@ -140,8 +144,13 @@ impl CheckpointService {
     /// Handles `Output::WriteCheckpoint` without blocking. The layers are written over the newest
     /// published checkpoint.
     pub fn write_checkpoint(&self, layers: Vec<Arc<SealedLayer>>) {
-        *self.shared.pending_layers.lock() = layers;
+        *self.shared.pending_layers.lock() = layers.clone();
+        self.shared.mailbox.offer_layers(layers);
         self.shared.write_requested.notify_one();
+    }
+
+    pub fn get_jobs(&self) -> &Arc<JobService> {
+        &self.shared.jobs
     }
 
     pub fn get_newest_record(&self) -> Arc<CheckpointRecord> {
@@ -336,9 +345,8 @@ async fn write_checkpoints(
     publications: watch::Sender<Option<Publication>>,
 ) -> Result<(), StorageError> {
     let mut newest = shared.newest.subscribe();
-    let engine = start_engine(shared.cache.clone(), TreeConfig::default())?;
-    let mut checkpointer =
-        start_checkpointer(engine, Arc::new(shared.client.clone()), ArchiveConfig::default(), shared.retention);
+    let mut checkpointer = Checkpointer::new(shared.jobs.get_worker()?, shared.jobs.get_network(), shared.retention);
+    checkpointer.set_mailbox(shared.mailbox.clone());
     let (mut own_number, mut unarchived) = (newest.borrow().number, newest.borrow().history.unarchived);
     loop {
         if let Some(unarchived) = unarchived {

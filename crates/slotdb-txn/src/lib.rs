@@ -24,7 +24,9 @@ pub use query::find_key_results;
 pub use separation::{BuiltSegment, build_segment};
 pub use sequencer::{BackgroundStep, KeyProbe, Sequencer};
 pub use slotdb_format::wire::SeparatedSubmission;
-pub use state::checkpoint::{Checkpoint, CheckpointChanges, SealedLayer, collect_changes, collect_sweep_changes};
+pub use state::checkpoint::{
+    Checkpoint, CheckpointChanges, SealedLayer, collect_changes, collect_sweep_changes, collect_table_rows,
+};
 pub use state::committed::{DirectAdmission, State};
 pub use state::partial_state::PartialState;
 pub use state::snapshot::Snapshot;

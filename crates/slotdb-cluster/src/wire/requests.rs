@@ -16,11 +16,14 @@ pub const MAX_PEER_MESSAGE_BYTES: usize = 128 << 20;
 pub enum PeerRequest {
     /// Answered with the same bytes.
     Echo(Bytes),
+    /// A flush or merge job, as `slotdb-checkpoint` encodes it.
+    Job(Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerResponse {
     Echo(Bytes),
+    Job(Bytes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -66,7 +69,24 @@ impl Members {
         self.all.iter().filter(|member| member.address != self.own_address)
     }
 
+    /// The addresses of the other followers, in order of rank.
+    pub fn list_job_workers(&self) -> Vec<String> {
+        let followers = self.all.iter().skip(1).filter(|member| member.address != self.own_address);
+        followers.map(|member| member.address.clone()).collect()
+    }
+
     pub fn find_address(&self, node_id: NodeId) -> Option<&str> {
         self.all.iter().find(|member| member.node_id == node_id).map(|member| &*member.address)
     }
+}
+
+/// The response of the node at `address` to the encoded `job`, or why there is none.
+pub fn send_job(client: &dyn PeerClient, address: &str, job: Bytes) -> BoxFuture<'static, Result<Bytes, String>> {
+    let response = client.send_request(address, PeerRequest::Job(job));
+    Box::pin(async move {
+        match response.await.map_err(|error| error.to_string())? {
+            PeerResponse::Job(bytes) => Ok(bytes),
+            _ => Err("the node answered a job with a response of another kind".to_owned()),
+        }
+    })
 }

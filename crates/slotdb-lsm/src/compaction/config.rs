@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::task::Spawn;
+use serde::{Deserialize, Serialize};
 use slotdb_format::ids::{CheckpointNumber, Position};
 use slotdb_format::time::Timestamp;
 
@@ -58,7 +59,7 @@ impl TreeConfig {
 }
 
 /// The log's state at a checkpoint.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TreeHead {
     pub number: CheckpointNumber,
     pub position: Position,

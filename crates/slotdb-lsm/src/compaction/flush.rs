@@ -1,19 +1,20 @@
-//! Writes a checkpoint's changes as one run. A row's bytes are copied once, into its table.
+//! Writes changes as one run. A row's bytes are copied once, into its table.
 //!
 //! Split keys from a sample divide the rows into partitions of about one table. Parallel tasks first
 //! distribute references to the rows, and then each sorts one partition and builds its table.
 
 use std::sync::Arc;
 
-use slotdb_format::block::{Record, RecordRef};
+use slotdb_format::block::RecordRef;
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::key_prefix::KeyPrefix;
 use slotdb_format::log::StateKey;
 
+use super::TableRun;
 use super::output::{JobContext, RunOutput};
-use super::{TableRun, to_key_ref};
+use super::rows::{RowSource, get_value};
 use crate::table::{TableError, TableReader};
-use crate::{BaseReader, KeyRef, LayerBatch};
+use crate::{BaseReader, KeyRef};
 
 /// Tables that are being built or uploaded, which bounds a checkpoint's memory.
 const PARALLELISM: usize = 16;
@@ -23,29 +24,6 @@ const SAMPLES_PER_PARTITION: u64 = 512;
 const PREFIX_KEY_BYTES: usize = size_of::<KeyPrefix>() - 1;
 /// The rows whose cache misses overlap before they are copied.
 const PREFETCH_ROWS: usize = 32;
-
-/// A write of one key. `None` removes it.
-pub type Change = (StateKey, Option<Record>);
-
-/// Writes in any key order. Of two writes of one key, the one with the higher index takes effect.
-pub trait RowSource: Send + Sync {
-    fn get_row_count(&self) -> usize;
-
-    /// About the size of all keys and values.
-    fn get_byte_count(&self) -> usize;
-
-    fn get_key(&self, index: usize) -> KeyRef<'_>;
-
-    fn get_record(&self, index: usize) -> RecordRef<'_>;
-
-    /// Loads the row into the cache, without a branch that depends on its bytes.
-    fn prefetch_row(&self, _index: usize) {}
-
-    /// `true` only if this source or a later one has a later write of the same key.
-    fn is_overwritten(&self, _index: usize) -> bool {
-        false
-    }
-}
 
 type Sources = Arc<Vec<Box<dyn RowSource>>>;
 
@@ -58,11 +36,12 @@ struct RowReference {
     row_index: u32,
 }
 
-/// The writes of a later element of `sources` override those of an earlier one. The run will lie above those of `parent`.
+/// The writes of a later element of `sources` override those of an earlier one. If there is a `parent`, the run
+/// will lie directly above its runs. Without one, every removal is kept.
 pub(super) async fn flush_rows(
     context: Arc<JobContext>,
     sources: Vec<Box<dyn RowSource>>,
-    parent: Arc<TableReader>,
+    parent: Option<Arc<TableReader>>,
 ) -> Result<TableRun, TableError> {
     // The margin lets a partition that is larger than estimated fit in one table.
     let split_keys = Arc::new(find_split_keys(&sources, context.config.table_bytes / 8 * 7));
@@ -131,7 +110,7 @@ fn distribute_rows(
 ) -> Vec<Vec<RowReference>> {
     let mut partitions = vec![Vec::new(); split_keys.len() + 1];
     for (source_index, source) in (0..).zip(sources).skip(first_index).take(source_count) {
-        for row_index in (0..source.get_row_count()).filter(|index| !source.is_overwritten(*index)) {
+        for row_index in 0..source.get_row_count() {
             let (keyspace, key) = source.get_key(row_index);
             let prefix = KeyPrefix::new(key);
             let partition_index = split_keys.partition_point(|(split_prefix, split_key)| {
@@ -153,7 +132,7 @@ async fn write_partition(
     context: Arc<JobContext>,
     sources: Sources,
     parts: Vec<Vec<RowReference>>,
-    parent: Arc<TableReader>,
+    parent: Option<Arc<TableReader>>,
 ) -> Result<TableRun, TableError> {
     let mut rows = parts.concat();
     drop(parts);
@@ -168,7 +147,9 @@ async fn write_partition(
         let rows = rows.iter().map(|&(source_index, row_index)| (&sources[source_index as usize], row_index as usize));
         rows.clone().for_each(|(source, index)| source.prefetch_row(index));
         entries.extend(rows.map(|(source, index)| (source.get_key(index), source.get_record(index))));
-        drop_needless_removals(&mut entries, &parent);
+        if let Some(parent) = &parent {
+            drop_needless_removals(&mut entries, parent);
+        }
         for (key, record) in entries.drain(..) {
             if !context.is_deleted(key, record) {
                 output.append_entry(key, record);
@@ -210,57 +191,5 @@ fn select_newest(
             group.iter_mut().for_each(|row| row.prefix = KeyPrefix::new(&get_key(row)[next_offset..]));
             select_newest(sources, group, next_offset, newest_rows);
         }
-    }
-}
-
-fn get_value(record: RecordRef<'_>) -> &[u8] {
-    match record {
-        RecordRef::Json { value, .. } | RecordRef::Bytes { value, .. } => value.0,
-        RecordRef::Tombstone { .. } | RecordRef::Removed => &[],
-    }
-}
-
-impl RowSource for Vec<Change> {
-    fn get_row_count(&self) -> usize {
-        self.len()
-    }
-
-    fn get_byte_count(&self) -> usize {
-        (0..self.len()).map(|index| self[index].0.key.len() + get_value(self.get_record(index)).len()).sum()
-    }
-
-    fn get_key(&self, index: usize) -> KeyRef<'_> {
-        to_key_ref(&self[index].0)
-    }
-
-    fn get_record(&self, index: usize) -> RecordRef<'_> {
-        self[index].1.as_ref().map_or(RecordRef::Removed, |record| RecordRef::new(record.version, Some(&record.value)))
-    }
-}
-
-impl RowSource for LayerBatch {
-    fn get_row_count(&self) -> usize {
-        Self::get_row_count(self)
-    }
-
-    fn get_byte_count(&self) -> usize {
-        Self::get_byte_count(self)
-    }
-
-    fn get_key(&self, index: usize) -> KeyRef<'_> {
-        Self::get_key(self, index)
-    }
-
-    fn get_record(&self, index: usize) -> RecordRef<'_> {
-        let (version, effect) = self.get_effect(index);
-        effect.to_record_ref(version).expect("a flush gets inlined batches")
-    }
-
-    fn prefetch_row(&self, index: usize) {
-        Self::prefetch_row(self, index)
-    }
-
-    fn is_overwritten(&self, index: usize) -> bool {
-        Self::is_overwritten(self, index)
     }
 }

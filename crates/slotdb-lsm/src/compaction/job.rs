@@ -4,16 +4,17 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use slotdb_format::log::StateKey;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 
 use super::merge::Merge;
 use super::output::JobContext;
 use super::summary::limit_samples;
-use super::{ALL_KEYS, KeySpan, TableRun, get_overlapping};
+use super::{ALL_KEYS, KeySpan, MergeDispatcher, MergeJob, TableRun, get_overlapping, sum_table_bytes};
 use crate::table::TableError;
 
-/// Each task holds the read buffers of its runs and two tables.
+/// For each node. A task holds the read buffers of its runs and two tables.
 const PARALLELISM: usize = 3;
 /// A task's last table is half full on average.
 const TABLES_PER_TASK: u64 = 8;
@@ -29,14 +30,31 @@ pub(super) struct Compaction {
 
 impl Compaction {
     /// Executes the first step, and returns the runs that replace `self.runs`.
-    pub async fn execute(mut self, context: Arc<JobContext>) -> Result<Vec<TableRun>, TableError> {
+    /// `dispatcher` gets each merge of more than one table's size.
+    pub async fn execute(
+        mut self,
+        context: Arc<JobContext>,
+        dispatcher: Option<Arc<dyn MergeDispatcher>>,
+    ) -> Result<Vec<TableRun>, TableError> {
         if let Some(step_end) = self.find_split_keys(context.config.step_bytes).into_iter().next() {
             self.span.end = step_end;
         }
         let (run_indexes, merges): (Vec<usize>, Vec<Merge>) =
             self.plan_merges(context.config.table_bytes * TABLES_PER_TASK).into_iter().unzip();
-        let tasks = merges.into_iter().map(|merge| merge.execute(context.clone())).collect();
-        let outputs = context.run_tasks(tasks, PARALLELISM).await?;
+        let create_task = |merge: Merge| {
+            let input_bytes = sum_table_bytes(merge.inputs.iter().flat_map(|(_, tables)| tables));
+            match dispatcher.clone().filter(|_| input_bytes > context.config.table_bytes) {
+                Some(dispatcher) => dispatcher.dispatch_merge(MergeJob {
+                    merge,
+                    generation: context.generation,
+                    head: context.head.clone(),
+                }),
+                None => merge.execute(context.clone()).boxed(),
+            }
+        };
+        let tasks = merges.into_iter().map(create_task).collect();
+        let node_count = dispatcher.map_or(1, |dispatcher| dispatcher.get_node_count());
+        let outputs = context.run_tasks(tasks, PARALLELISM * node_count).await?;
 
         let Self { mut runs, span, is_tier_merge, .. } = self;
         for run in &mut runs {

@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use slotdb_format::block::RecordRef;
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::key_prefix::KeyPrefix;
@@ -16,6 +17,7 @@ use super::{KeySpan, Table, TableRun, to_key_ref};
 use crate::KeyRef;
 use crate::table::{CursorBlock, TableCursor, TableError, TableFormat, TableInfo};
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Merge {
     /// For each run, newest first, the span to read and the tables that overlap it.
     pub inputs: Vec<(KeySpan, TableRun)>,

@@ -4,6 +4,7 @@
 //! - `tiers` bounds the number of runs by merging those of similar size.
 //! - `reclaim` selects key ranges with much garbage, or with old garbage, to merge into the oldest run.
 //! - `job` and `merge` execute either kind of compaction.
+//! - [`RunWriter`] executes a flush or a merge for any node's tree.
 //! - [`TreeWriter`] starts compactions and puts their results in the next checkpoint's manifest.
 //!
 //! Every decision follows from a published manifest, so any node can continue another's work.
@@ -17,6 +18,8 @@ mod job;
 mod merge;
 mod output;
 mod reclaim;
+mod rows;
+mod run_writer;
 mod summary;
 mod tiers;
 mod writer;
@@ -25,7 +28,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 pub use config::{Spawner, TreeConfig, TreeHead};
-pub use flush::{Change, RowSource};
+pub use rows::{Change, RowSource, select_rows};
+pub use run_writer::{MergeDispatcher, MergeJob, RunWriter};
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::log::StateKey;
 pub use writer::{TreeWriter, WrittenTree};
@@ -35,7 +39,7 @@ use crate::{KeyRef, get_successor};
 
 type Table = (TableName, TableInfo);
 /// Sorted tables that do not overlap.
-type TableRun = Vec<Table>;
+pub type TableRun = Vec<Table>;
 type KeySpan = Range<StateKey>;
 
 /// No keyspace has the highest id, which would take that many log entries.

@@ -6,7 +6,6 @@
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use futures::FutureExt;
 use futures::future::{MaybeDone, RemoteHandle, maybe_done, select_all};
@@ -16,11 +15,11 @@ use slotdb_format::time::Timestamp;
 
 use super::flush::flush_rows;
 use super::job::Compaction;
-use super::output::{JobContext, TableIds};
+use super::output::JobContext;
 use super::reclaim::{find_aged_span, find_dense_span, iter_due_times};
 use super::summary::get_weight;
 use super::tiers::select_tier;
-use super::{ALL_KEYS, RowSource, Spawner, TableRun, TreeConfig, TreeHead, get_span};
+use super::{ALL_KEYS, MergeDispatcher, RowSource, RunWriter, Spawner, TableRun, TreeConfig, TreeHead, get_span};
 use crate::table::{Manifest, TableCache, TableError, TableName};
 use crate::{BaseReader, RangeTombstones};
 
@@ -39,11 +38,8 @@ pub struct WrittenTree {
 
 /// Dropping it cancels its compactions.
 pub struct TreeWriter {
-    config: TreeConfig,
-    cache: Arc<TableCache>,
-    flush_spawner: Spawner,
-    compaction_spawner: Spawner,
-    table_ids: Arc<TableIds>,
+    run_writer: RunWriter,
+    dispatcher: Option<Arc<dyn MergeDispatcher>>,
     jobs: Vec<Job>,
     /// The oldest input run of each failed compaction, until another compaction of that run succeeds.
     failed_runs: Vec<Vec<TableName>>,
@@ -66,18 +62,15 @@ struct Job {
 
 impl TreeWriter {
     /// `first_table_id` is random. With separate spawners, no compaction delays a checkpoint.
-    pub fn new(
-        config: TreeConfig,
-        cache: Arc<TableCache>,
-        [flush_spawner, compaction_spawner]: [Spawner; 2],
-        first_table_id: u128,
-    ) -> Self {
+    pub fn new(config: TreeConfig, cache: Arc<TableCache>, spawners: [Spawner; 2], first_table_id: u128) -> Self {
+        Self::from_run_writer(RunWriter::new(config, cache, spawners, first_table_id), None)
+    }
+
+    /// Its compactions give their merges to `dispatcher`, if there is one.
+    pub fn from_run_writer(run_writer: RunWriter, dispatcher: Option<Arc<dyn MergeDispatcher>>) -> Self {
         Self {
-            config,
-            cache,
-            flush_spawner,
-            compaction_spawner,
-            table_ids: Arc::new(TableIds { first_id: first_table_id, used_count: AtomicU64::new(0) }),
+            run_writer,
+            dispatcher,
             jobs: Vec::new(),
             failed_runs: Vec::new(),
             next_reclaim_at: Timestamp(0),
@@ -86,21 +79,22 @@ impl TreeWriter {
         }
     }
 
-    /// The tree at `head`: `parent` with the finished compactions, and with `changes`, of which a later
-    /// one overrides an earlier one. `parent` is published, with `parent_settled_below`. All tables are durable on return.
+    /// The tree at `head`: `parent` with the finished compactions, then `changes`, and then `flushed_runs`. In each, a
+    /// later element overrides an earlier one. `parent` is published, with `parent_settled_below`. All tables are durable on return.
     pub async fn write_tree(
         &mut self,
         mut parent: Manifest,
         parent_settled_below: CheckpointNumber,
         changes: Vec<Box<dyn RowSource>>,
+        flushed_runs: Vec<TableRun>,
         head: TreeHead,
     ) -> Result<WrittenTree, TableError> {
         self.discard_obsolete_jobs(&parent, parent_settled_below);
-        let context = self.create_context(&self.flush_spawner, head.number, head);
-        let new_run = flush_rows(context.clone(), changes, self.cache.open_reader(&parent)).await?;
+        let context = self.run_writer.create_context(&self.run_writer.flush_spawner, head.number, head);
+        let own_run = flush_rows(context.clone(), changes, Some(self.run_writer.cache.open_reader(&parent))).await?;
 
         let is_any_finished = self.jobs.iter_mut().fold(false, |is_any, job| job.poll_result().is_some() | is_any);
-        if parent.runs.len() >= self.config.max_run_count && !self.jobs.is_empty() && !is_any_finished {
+        if parent.runs.len() >= self.run_writer.config.max_run_count && !self.jobs.is_empty() && !is_any_finished {
             select_all(self.jobs.iter_mut().map(|job| &mut job.task)).await;
         }
         let (mut settled_below, mut has_pending_job) = (context.head.number.next(), false);
@@ -114,10 +108,11 @@ impl TreeWriter {
                 None => (settled_below, has_pending_job) = (settled_below.min(job.context.generation), true),
             }
         }
-        let runs: Vec<_> = (!new_run.is_empty()).then_some(new_run).into_iter().chain(parent.runs).collect();
+        let runs: Vec<_> = stack_runs(own_run, flushed_runs).into_iter().chain(parent.runs).collect();
         let compaction_due_at =
             if has_pending_job { Some(Timestamp(0)) } else { self.get_due_time(&runs, &context.head) };
-        let has_due_garbage = iter_due_times(&runs, &context.head, &self.config).any(|(due_at, _)| due_at.0 == 0);
+        let has_due_garbage =
+            iter_due_times(&runs, &context.head, &self.run_writer.config).any(|(due_at, _)| due_at.0 == 0);
         Ok(WrittenTree { manifest: Manifest { runs }, settled_below, compaction_due_at, has_due_garbage })
     }
 
@@ -141,12 +136,12 @@ impl TreeWriter {
             }
         });
         self.discard_obsolete_jobs(manifest, settled_below);
-        let (runs, context) = (&manifest.runs, self.create_context(&self.compaction_spawner, head.number.next(), head));
+        let (runs, context) = (&manifest.runs, self.create_compaction_context(head));
         let mut is_busy = vec![false; runs.len()];
         self.jobs.iter().filter_map(|job| job.find_inputs(manifest)).for_each(|indexes| is_busy[indexes].fill(true));
 
         while self.jobs.len() < MAX_JOB_COUNT
-            && let Some(indexes) = select_tier(runs, &is_busy, &self.config)
+            && let Some(indexes) = select_tier(runs, &is_busy, &self.run_writer.config)
         {
             is_busy[indexes.clone()].fill(true);
             let newer_tables = runs[indexes.start..indexes.end - 1].iter().flatten();
@@ -156,7 +151,7 @@ impl TreeWriter {
                 includes_oldest_run: indexes.end == runs.len(),
                 is_tier_merge: true,
             };
-            let task = compaction.execute(context.clone()).map(|result| result.map(Some));
+            let task = compaction.execute(context.clone(), self.dispatcher.clone()).map(|result| result.map(Some));
             self.jobs.push(Job::start(&runs[indexes], &context, task));
         }
 
@@ -166,9 +161,10 @@ impl TreeWriter {
         if self.jobs.len() + 1 < MAX_JOB_COUNT
             && self.get_reclaim_time(oldest_runs, &context.head).is_some_and(|due_at| due_at <= time)
         {
-            self.next_reclaim_at = Timestamp(time.0.saturating_add(self.config.reclaim_interval_ms));
+            self.next_reclaim_at = Timestamp(time.0.saturating_add(self.run_writer.config.reclaim_interval_ms));
             self.prefers_aged = !self.prefers_aged;
-            let task = reclaim_garbage(oldest_runs.to_vec(), self.prefers_aged, self.cache.clone(), context.clone());
+            let (cache, dispatcher) = (self.run_writer.cache.clone(), self.dispatcher.clone());
+            let task = reclaim_garbage(oldest_runs.to_vec(), self.prefers_aged, cache, context.clone(), dispatcher);
             self.jobs.push(Job::start(oldest_runs, &context, task));
         }
         errors.pop().map_or(Ok(()), Err)
@@ -192,26 +188,26 @@ impl TreeWriter {
         if manifest.runs.is_empty() {
             return Ok(manifest);
         }
-        (self.jobs, self.config.step_bytes) = (Vec::new(), u64::MAX);
-        let context = self.create_context(&self.compaction_spawner, head.number.next(), head);
+        (self.jobs, self.run_writer.config.step_bytes) = (Vec::new(), u64::MAX);
+        let context = self.create_compaction_context(head);
         let compaction =
             Compaction { runs: manifest.runs, span: ALL_KEYS, includes_oldest_run: true, is_tier_merge: false };
-        Ok(Manifest { runs: compaction.execute(context).await? })
+        Ok(Manifest { runs: compaction.execute(context, self.dispatcher).await? })
     }
 
     /// A writer for another tree, which does all its work on the spawner of compactions.
     pub fn fork(&self) -> Self {
-        let spawners = [self.compaction_spawner.clone(), self.compaction_spawner.clone()];
-        Self { table_ids: self.table_ids.clone(), ..Self::new(self.config, self.cache.clone(), spawners, 0) }
+        let mut run_writer = self.run_writer.clone();
+        run_writer.flush_spawner = run_writer.compaction_spawner.clone();
+        Self::from_run_writer(run_writer, self.dispatcher.clone())
     }
 
-    /// As given to [`Self::new`].
-    pub fn get_spawners(&self) -> [Spawner; 2] {
-        [self.flush_spawner.clone(), self.compaction_spawner.clone()]
+    pub fn get_run_writer(&self) -> &RunWriter {
+        &self.run_writer
     }
 
     pub fn get_cache(&self) -> &Arc<TableCache> {
-        &self.cache
+        &self.run_writer.cache
     }
 
     /// Returns once every started compaction has ended. The next tree includes their results.
@@ -231,7 +227,7 @@ impl TreeWriter {
     }
 
     fn get_due_time(&self, runs: &[TableRun], head: &TreeHead) -> Option<Timestamp> {
-        match select_tier(runs, &vec![false; runs.len()], &self.config) {
+        match select_tier(runs, &vec![false; runs.len()], &self.run_writer.config) {
             Some(_) => Some(Timestamp(0)),
             None => self.get_reclaim_time(runs, head),
         }
@@ -239,18 +235,34 @@ impl TreeWriter {
 
     /// When `runs`, which end with the oldest, are next searched for garbage.
     fn get_reclaim_time(&self, runs: &[TableRun], head: &TreeHead) -> Option<Timestamp> {
-        let aged_at = iter_due_times(runs, head, &self.config).map(|(due_at, _)| due_at).min()?;
+        let aged_at = iter_due_times(runs, head, &self.run_writer.config).map(|(due_at, _)| due_at).min()?;
         let tables = runs.iter().flatten();
         let is_searched =
             tables.clone().map(|(name, _)| name).eq(&self.searched.0) && head.tombstones == self.searched.1;
-        let is_negligible = tables.map(|(_, info)| get_weight(info)).sum::<u64>() < self.config.get_negligible_bytes();
+        let is_negligible =
+            tables.map(|(_, info)| get_weight(info)).sum::<u64>() < self.run_writer.config.get_negligible_bytes();
         Some(if is_searched || is_negligible { aged_at.max(self.next_reclaim_at) } else { self.next_reclaim_at })
     }
 
-    fn create_context(&self, spawner: &Spawner, generation: CheckpointNumber, head: TreeHead) -> Arc<JobContext> {
-        let (store, spawner, table_ids) = (self.cache.get_store().clone(), spawner.clone(), self.table_ids.clone());
-        Arc::new(JobContext { config: self.config, store, spawner, table_ids, generation, head })
+    fn create_compaction_context(&self, head: TreeHead) -> Arc<JobContext> {
+        self.run_writer.create_context(&self.run_writer.compaction_spawner, head.number.next(), head)
     }
+}
+
+/// The runs of one checkpoint, newest first. `own_run` joins the next run if all its keys are lower, since a small
+/// run between large ones would halve the bytes that a tier merges.
+fn stack_runs(own_run: TableRun, flushed_runs: Vec<TableRun>) -> Vec<TableRun> {
+    let mut runs: Vec<_> = std::iter::once(own_run).chain(flushed_runs).filter(|run| !run.is_empty()).collect();
+    if let [oldest, next, ..] = &mut runs[..]
+        && oldest[oldest.len() - 1].1.last_key < next[0].1.first_key
+    {
+        oldest.append(next);
+        runs.remove(1);
+    }
+    if !is_planted(PlantedBug::StackFlushedRunsInReverse) {
+        runs.reverse();
+    }
+    runs
 }
 
 impl Job {
@@ -287,6 +299,7 @@ async fn reclaim_garbage(
     prefers_aged: bool,
     cache: Arc<TableCache>,
     context: Arc<JobContext>,
+    dispatcher: Option<Arc<dyn MergeDispatcher>>,
 ) -> JobResult {
     let (config, head) = (&context.config, &context.head);
     let open_newer_runs = |run_index: usize| cache.open_reader(&Manifest { runs: runs[..run_index].to_vec() });
@@ -300,5 +313,8 @@ async fn reclaim_garbage(
         return Ok(None);
     };
     drop(reader);
-    Compaction { runs, span, includes_oldest_run: true, is_tier_merge: false }.execute(context).await.map(Some)
+    Compaction { runs, span, includes_oldest_run: true, is_tier_merge: false }
+        .execute(context, dispatcher)
+        .await
+        .map(Some)
 }

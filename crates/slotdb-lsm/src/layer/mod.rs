@@ -244,11 +244,6 @@ impl LayerBatch {
         self.span.row_count
     }
 
-    /// The size of the batch's buffer.
-    pub fn get_byte_count(&self) -> usize {
-        self.span.byte_count
-    }
-
     /// Does not read the row's bytes, nor does [`Self::is_overwritten`].
     #[inline]
     pub fn get_keyspace(&self, index: usize) -> KeyspaceId {
@@ -266,12 +261,19 @@ impl LayerBatch {
         EffectRef::decode_key(self.get_row(index).get_bytes())
     }
 
+    /// The batch's buffer from the row up to the next one. It does not read them.
+    #[inline]
+    pub fn get_row_bytes(&self, index: usize) -> &[u8] {
+        let bytes = self.get_row(index).get_bytes();
+        let later_bytes = if index + 1 < self.span.row_count { self.get_row(index + 1).get_bytes().len() } else { 0 };
+        &bytes[..bytes.len() - later_bytes]
+    }
+
     /// Loads the row's bytes into the cache.
     #[inline]
     pub fn prefetch_row(&self, index: usize) {
-        let bytes = self.get_row(index).get_bytes();
-        let later_bytes = if index + 1 < self.span.row_count { self.get_row(index + 1).get_bytes().len() } else { 0 };
-        let bytes = &bytes[..(bytes.len() - later_bytes).min(MAX_PREFETCH_BYTES)];
+        let bytes = self.get_row_bytes(index);
+        let bytes = &bytes[..bytes.len().min(MAX_PREFETCH_BYTES)];
         black_box(bytes.iter().step_by(CACHE_LINE_BYTES).chain(bytes.last()).fold(0, |sum, byte| sum ^ byte));
     }
 

@@ -49,8 +49,6 @@ pub(super) struct Row<'a> {
 pub(super) struct BatchSpan {
     pub first_id: RowId,
     pub row_count: usize,
-    /// The size of the whole batch.
-    pub byte_count: usize,
 }
 
 impl RowId {
@@ -131,10 +129,10 @@ impl Rows {
     pub fn iter_batches(&self, start: RowId, end: RowId) -> impl Iterator<Item = BatchSpan> {
         let (first_batch_index, first_effect_index) = start.split();
         (first_batch_index..end.split().0).map(move |batch_index| {
-            let BatchRows { buffer, locations, .. } = &self.batches[batch_index];
+            let locations = &self.batches[batch_index].locations;
             let skipped_count = if batch_index == first_batch_index { first_effect_index } else { 0 };
             let first_id = RowId::new(batch_index, skipped_count);
-            BatchSpan { first_id, row_count: locations.len() - skipped_count, byte_count: buffer.len() }
+            BatchSpan { first_id, row_count: locations.len() - skipped_count }
         })
     }
 }

@@ -139,7 +139,7 @@ impl TestTree {
         let sources = changes.chunks(100).map(|chunk| Box::new(chunk.to_vec()) as _).collect();
         let head = TreeHead { number: self.head.number.next(), ..self.head.clone() };
         let (parent, settled_below) = (self.published.manifest.clone(), self.published.settled_below);
-        let mut write = Box::pin(self.writer.write_tree(parent, settled_below, sources, head));
+        let mut write = Box::pin(self.writer.write_tree(parent, settled_below, sources, Vec::new(), head));
         loop {
             if let Some(result) = (&mut write).now_or_never() {
                 return result.unwrap();

@@ -5,6 +5,7 @@ mod cache_stress;
 mod counting_store;
 mod erasure;
 mod history;
+mod jobs;
 mod large_replays;
 mod large_scans;
 mod protocol;

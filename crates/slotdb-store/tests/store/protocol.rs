@@ -4,7 +4,9 @@ use std::cell::{Cell, RefCell};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use slotdb_checkpoint::{CheckpointBucket, Collector, ListedObject, StorageError, ZonalCollector, read_newest};
+use slotdb_checkpoint::{
+    CheckpointBucket, Collector, JobConfig, ListedObject, StorageError, ZonalCollector, read_newest,
+};
 use slotdb_format::ids::{EpochId, NodeId, SlotNumber};
 use slotdb_format::log::{EpochHeader, LiveEpoch, LogCursor, Slot, ZonalBucketId};
 use slotdb_format::store::{ObjectName, PutCondition, StoredObject};
@@ -258,11 +260,13 @@ async fn a_large_backlog_is_published_in_several_checkpoints() {
         database.state.seal_layer(database.cursor);
         expected.push(database.cursor.head.position);
     }
-    database.checkpointer.max_layer_bytes = 1;
+    database.checkpointer.set_job_config(JobConfig { flush_bytes: 1, ..JobConfig::default() });
     let (layers, mut positions) = (database.state.get_sealed_layers(), Vec::new());
     while let Some(publication) = database.checkpointer.write_checkpoint(&client, &layers).await.unwrap() {
         positions.push(publication.record.cursor.head.position);
     }
-    assert_eq!(positions, expected);
+    // A checkpoint includes each later layer whose job has finished.
+    assert_eq!((positions.first(), positions.last()), (expected.first(), expected.last()));
+    assert!(positions.iter().all(|position| expected.contains(position)), "{positions:?} are not in {expected:?}");
     database.assert_recoverable().await;
 }

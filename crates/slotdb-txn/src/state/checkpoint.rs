@@ -9,9 +9,9 @@ use futures::future::{BoxFuture, ready};
 use slotdb_format::block::{BlockSlice, Record};
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{Position, WriterId};
-use slotdb_format::log::{CommittedBatch, LogCursor, StateKey};
+use slotdb_format::log::{Batch, CommittedBatch, LogCursor, StateKey};
 use slotdb_format::time::Timestamp;
-use slotdb_lsm::compaction::{Change, RowSource};
+use slotdb_lsm::compaction::{Change, RowSource, select_rows};
 use slotdb_lsm::{BaseReader, Layer, LayerBatch, LoadError, ScanRequest, SharedBase};
 
 use super::sweep::{SweepStep, sweep_records};
@@ -19,7 +19,7 @@ use crate::Catalog;
 use crate::erasure::expired_keys::ExpiredKeys;
 use crate::erasure::hashing_pass::{HashingStep, end_text_expiries, hash_keys};
 use crate::erasure::{ERASED_KEYSPACES, erase_copies};
-use crate::keyspace::{IDEMPOTENCY_KEY_TIMES, create_writer_key};
+use crate::keyspace::{FIRST_USER_KEYSPACE, IDEMPOTENCY_KEY_TIMES, create_writer_key};
 use crate::load::base_reads::load_records;
 use crate::writers::record::WriterRecord;
 
@@ -123,7 +123,8 @@ impl CheckpointChanges {
     }
 }
 
-/// The writes that turn `base` into the state at the end of the last of `layers`.
+/// The writes that turn `base` into the state at the end of the last of `layers`, except those of
+/// [`collect_table_rows`], which override them.
 /// `layers` are consecutive, and the first starts at or before `base`'s position. Includes the
 /// writer records, merged with their stored form, and one step of the sweep. Runs off the sequencer thread.
 pub async fn collect_changes(base: &Checkpoint, layers: &[Arc<SealedLayer>]) -> Result<CheckpointChanges, LoadError> {
@@ -149,9 +150,19 @@ pub async fn collect_changes(base: &Checkpoint, layers: &[Arc<SealedLayer>]) -> 
 
     let mut changes = CheckpointChanges::from_steps(base, sweep, hashing);
     changes.sources.push(Box::new(expired_keys.collect_removals(base, catalog).await?));
-    changes.sources.extend(batches.into_iter().map(|batch| Box::new(batch) as _));
+    changes.sources.extend(select_rows(batches, |keyspace| keyspace < FIRST_USER_KEYSPACE));
     changes.sources.extend([Box::new(erased_changes) as _, Box::new(writer_changes) as _]);
     Ok(changes)
+}
+
+/// What the consecutive `batches` leave in the keyspaces of tables and indexes. It depends on no checkpoint, and on
+/// no entry after them, so any node can compute it.
+pub fn collect_table_rows<'a>(batches: impl Iterator<Item = &'a Batch> + Clone) -> Vec<Box<dyn RowSource>> {
+    let Some(first) = batches.clone().next() else { return Vec::new() };
+    let row_count = batches.clone().map(|batch| batch.entries.get_effect_locations().len()).sum();
+    let layer = Arc::new(Layer::new(Position(first.first_position.0 - 1), row_count));
+    batches.for_each(|batch| layer.append_batch(batch));
+    select_rows(layer.list_batches(layer.start_position), |keyspace| keyspace >= FIRST_USER_KEYSPACE)
 }
 
 /// One step of the sweep over `base`, without any entry. It also hashes the keys up to `hashed_position`.

@@ -289,7 +289,10 @@ impl TestDatabase {
         let base = self.follower.get_checkpoint();
         let is_newer = |layer: &&Arc<SealedLayer>| layer.get_cursor().head.position > base.cursor.head.position;
         let Some(last_layer) = layers.last().filter(is_newer) else { return };
-        let changes = block_on(collect_changes(base, &layers)).unwrap();
+        let mut changes = block_on(collect_changes(base, &layers)).unwrap();
+        let positions = base.cursor.head.position.next()..=last_layer.get_cursor().head.position;
+        let batches = self.committed.iter().filter(|batch| positions.contains(&batch.first_position));
+        changes.sources.extend(collect_table_rows(batches.map(Arc::as_ref)));
         let checkpoint = self.base.apply_changes(changes, last_layer.get_cursor(), &last_layer.get_catalog());
         self.follower.install_checkpoint(checkpoint);
     }

@@ -12,7 +12,7 @@ use slotdb_lsm::RangeTombstone;
 use slotdb_txn::keyspace::{IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, KEY_HASHING, RANGE_TOMBSTONES};
 use slotdb_txn::{
     Checkpoint, DirectAdmission, KeyProbe, State, check_key_erasure, collect_changes, collect_sweep_changes,
-    create_hashed_key,
+    collect_table_rows, create_hashed_key,
 };
 
 use crate::harness::*;
@@ -234,7 +234,8 @@ impl Replay {
         let head = LogHead { position: last.get_last_position(), time: last.time, ..LogHead::default() };
         let cursor = LogCursor { head, ..LogCursor::default() };
         state.seal_layer(cursor);
-        let changes = block_on(collect_changes(&self.checkpoint, &state.get_sealed_layers())).unwrap();
+        let mut changes = block_on(collect_changes(&self.checkpoint, &state.get_sealed_layers())).unwrap();
+        changes.sources.extend(collect_table_rows(batches.iter().map(Arc::as_ref)));
         self.checkpoint = self.base.apply_changes(changes, cursor, state.get_catalog());
         self
     }

@@ -64,6 +64,11 @@ define_statistics! {
     slot_read_count,
     inbox_write_count,
     checkpoint_count,
+    /// See `JobCounters`.
+    flush_job_count,
+    merge_job_count,
+    sent_job_count,
+    repeated_job_count,
     /// Checkpoints that were deleted while an older one stayed, and archive objects that a merge replaced.
     thinned_checkpoint_count,
     merged_archive_object_count,

@@ -1,6 +1,7 @@
 //! Drivers that run the product's node and client state machines in the simulated environment.
 
 mod client;
+mod jobs;
 mod mirror;
 mod node;
 mod peer_requests;

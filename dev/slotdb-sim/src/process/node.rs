@@ -439,6 +439,7 @@ impl Machine {
         if let Some(due_at) = process.tasks.bucket.find_next_timer() {
             deadline = deadline.min(self.clock.to_true_time(due_at.min(now.instant + Duration::from_secs(1))));
         }
+        super::jobs::take_job_counts(&process.tasks.job_counters, &mut context.oracle.statistics);
         process.exchanges.send_requests(self.index, &process.tasks.peer_client, &mut context.environment);
         let commands = process.tasks.bucket.take_commands();
         process.unsent_commands.extend(commands.into_iter().map(|(command, sender)| (command, Waiter::Task(sender))));

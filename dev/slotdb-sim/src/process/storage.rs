@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use futures::task::{FutureObj, Spawn, SpawnError};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use slotdb_checkpoint::{ArchiveConfig, ArchiveStore, CheckpointBucket, ListedObject, StorageError};
+use slotdb_checkpoint::{ArchiveConfig, ArchiveStore, CheckpointBucket, JobConfig, ListedObject, StorageError};
 use slotdb_format::codec::DecodeError;
 use slotdb_format::log::ZonalBucketId;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
@@ -27,6 +27,7 @@ use crate::environment::{Command, CommandResult, join_zone_path, split_zone_path
 pub struct EngineSettings {
     pub tree: TreeConfig,
     pub archive: ArchiveConfig,
+    pub jobs: JobConfig,
     pub cache_bytes: u64,
     /// Whether a checkpoint's filters and hot blocks are loaded before the node gets it.
     pub is_warming: bool,

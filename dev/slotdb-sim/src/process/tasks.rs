@@ -13,8 +13,8 @@ use futures::executor::LocalPool;
 use futures::future::{Either, LocalBoxFuture, select};
 use futures::task::LocalSpawnExt;
 use slotdb_checkpoint::{
-    ArchiveWriter, CheckpointRecord, Checkpointer, CollectionProgress, Collector, Engine, Publication, Retention,
-    StorageError, ZonalCollector, read_newest,
+    ArchiveWriter, CheckpointRecord, Checkpointer, CollectionProgress, Collector, JobCounters, JobWorker, LayerMailbox,
+    Publication, Retention, StorageError, ZonalCollector, read_newest,
 };
 use slotdb_cluster::wire::requests::{PeerRequest, PeerResponse};
 use slotdb_cluster::{Input, ReadOutcome, VerdictJob};
@@ -24,11 +24,12 @@ use slotdb_format::store::CheckpointTask;
 use slotdb_format::wire::{ClientResponse, Refusal};
 use slotdb_history::{History, HistoryBucket};
 use slotdb_lsm::LoadError;
-use slotdb_lsm::compaction::TreeWriter;
+use slotdb_lsm::compaction::RunWriter;
 use slotdb_lsm::table::{MemoryTableStore, TableCache, TableCursor};
 use slotdb_txn::SealedLayer;
 use slotdb_txn::keyspace::{IDEMPOTENCY_KEYS, WRITERS};
 
+use super::jobs::SimulatedJobNetwork;
 use super::peer_requests::QueueingPeerClient;
 use super::storage::{BucketClient, EngineSettings, TaskQueue, ZoneClient};
 use crate::environment::{SocketId, ZONAL_BUCKET_IDS};
@@ -82,6 +83,9 @@ pub struct Tasks {
     history: Rc<History<BucketClient>>,
     /// `None` while a checkpoint is being written.
     checkpointer: Option<Box<Checkpointer>>,
+    mailbox: Arc<LayerMailbox>,
+    job_worker: JobWorker,
+    pub job_counters: Arc<JobCounters>,
     pub engine_tasks: Arc<TaskQueue>,
     is_warming: bool,
     /// `None` while it runs. A new one then runs beside it, as that of another node would.
@@ -98,17 +102,32 @@ impl Tasks {
         let cache =
             TableCache::with_load_page_limit(Arc::new(bucket.clone()), settings.cache_bytes, settings.load_page_limit);
         let spawners = [engine_tasks.clone() as _, engine_tasks.clone() as _];
-        let writer = TreeWriter::new(settings.tree, cache.clone(), spawners, first_table_id);
+        let run_writer = RunWriter::new(settings.tree, cache.clone(), spawners, first_table_id);
         let archive_writer =
             ArchiveWriter::new(settings.archive, Arc::new(bucket.clone()), engine_tasks.clone(), first_table_id);
+        let mailbox = Arc::<LayerMailbox>::default();
+        let (peer_client, job_counters) = (Arc::<QueueingPeerClient>::default(), Arc::<JobCounters>::default());
+        let job_worker = JobWorker::new(
+            run_writer,
+            archive_writer,
+            Arc::new(slotdb_lsm::segments::NoSegments),
+            job_counters.clone(),
+        );
+        let network = SimulatedJobNetwork { peer_client: peer_client.clone(), clock: bucket.clone() };
+        let mut checkpointer = Checkpointer::new(job_worker.clone(), Some(Arc::new(network)), retention);
+        checkpointer.set_job_config(settings.jobs);
+        checkpointer.set_mailbox(mailbox.clone());
         Self {
             pool: LocalPool::new(),
             completions: Rc::default(),
-            peer_client: Arc::default(),
+            peer_client,
+            job_worker,
+            job_counters,
             history: Rc::new(History::new(bucket.clone(), cache.clone(), settings.history_step_bytes)),
             bucket,
             cache,
-            checkpointer: Some(Box::new(Checkpointer::new(Engine::new(writer), archive_writer, retention))),
+            checkpointer: Some(Box::new(checkpointer)),
+            mailbox,
             engine_tasks,
             is_warming: settings.is_warming,
             collector: None,
@@ -128,6 +147,10 @@ impl Tasks {
     pub fn handle_peer_request(&self, request: PeerRequest) -> LocalBoxFuture<'static, PeerResponse> {
         match request {
             PeerRequest::Echo(bytes) => async { PeerResponse::Echo(bytes) }.boxed_local(),
+            PeerRequest::Job(job) => {
+                let worker = self.job_worker.clone();
+                async move { PeerResponse::Job(worker.handle_request(job).await) }.boxed_local()
+            }
         }
     }
 
@@ -173,9 +196,9 @@ impl Tasks {
         self.spawn_future(task.map(Completion::Opened));
     }
 
-    /// Does nothing while an earlier checkpoint is being written.
+    /// Only starts flush jobs while an earlier checkpoint is being written.
     pub fn write_checkpoint(&mut self, layers: Vec<Arc<SealedLayer>>) {
-        let Some(mut checkpointer) = self.checkpointer.take() else { return };
+        let Some(mut checkpointer) = self.checkpointer.take() else { return self.mailbox.offer_layers(layers) };
         let bucket = self.bucket.clone();
         checkpointer.collected = self.collected;
         self.spawn_future(async move {

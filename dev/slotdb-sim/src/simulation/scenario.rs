@@ -6,7 +6,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use slotdb_checkpoint::{ArchiveConfig, Retention};
+use slotdb_checkpoint::{ArchiveConfig, JobConfig, Retention};
 use slotdb_client::ClientLimits;
 use slotdb_cluster::NodeTuning;
 use slotdb_log::SlotPolicy;
@@ -204,6 +204,7 @@ impl Scenario {
             engine: EngineSettings {
                 tree: TreeConfig::default(),
                 archive: ArchiveConfig::default(),
+                jobs: JobConfig::default(),
                 cache_bytes: 16 << 20,
                 is_warming: true,
                 load_page_limit: 4096,
@@ -301,6 +302,8 @@ fn draw_engine_settings(random: &mut Random) -> EngineSettings {
             object_bytes: 4 * table_bytes,
             group_width: tree.merge_width,
         },
+        // A seed logs up to 1 MB. As under a real node's memory limit, that backlog is no more jobs than a tree may have runs.
+        jobs: JobConfig { flush_bytes: (1 << 20) / tree.max_run_count * 2, max_sent_percent: 100 },
         tree,
         cache_bytes: random.choose(&[0, 8000, 1 << 20, 1 << 20]),
         is_warming: random.draw_bool(0.7),

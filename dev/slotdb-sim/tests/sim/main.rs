@@ -15,6 +15,8 @@ mod failover;
 mod goal_model;
 mod history;
 mod idle;
+#[cfg(debug_assertions)]
+mod jobs;
 mod lagging_links;
 mod mirror;
 mod mirror_model;

@@ -1,0 +1,55 @@
+//! Flushes and merges as jobs that any node can execute. One node plans them and publishes their results.
+//!
+//! - `flush_queue` divides the sealed layers into ranges, and keeps their jobs from one checkpoint to the next.
+//! - `pool` selects a node for each job, and repeats a job that fails or is overdue.
+//! - `worker` executes a job, and `message` encodes it for another node.
+//!
+//! A job reads immutable objects, and creates objects under new names. Only a checkpoint makes those reachable, so a
+//! job that is late, repeated or from a former checkpointer leaves only garbage. See `journal/jobs.md`.
+
+mod flush_queue;
+mod message;
+mod pool;
+mod slots;
+mod worker;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use slotdb_format::time::Instant;
+
+pub use flush_queue::LayerMailbox;
+pub(crate) use flush_queue::{FlushPlan, FlushQueue};
+pub(crate) use pool::JobPool;
+pub use worker::{JobCounters, JobWorker};
+
+#[derive(Clone, Copy, Debug)]
+pub struct JobConfig {
+    /// One flush takes the layers that fit this size with their referenced values, and at least one.
+    pub flush_bytes: usize,
+    /// A flush may run on another node if its batches, which the request carries, are at most this share of its bytes.
+    /// Above half, sending them takes more of this node's link than writing the result would.
+    pub max_sent_percent: usize,
+}
+
+impl Default for JobConfig {
+    fn default() -> Self {
+        // It bounds the memory of one flush, and the uploads that its failure discards. They take 40 s at 100 Mbit/s.
+        Self { flush_bytes: 256 << 20, max_sent_percent: 50 }
+    }
+}
+
+/// The other nodes, as the checkpointer uses them.
+pub trait JobNetwork: Send + Sync {
+    /// The addresses of the live nodes that take jobs in order of rank, without this node and the leader.
+    fn list_workers(&self) -> Vec<String>;
+
+    /// The result of [`JobWorker::handle_request`] on that node, or why the request failed.
+    /// It has no timeout. Dropping the future cancels the job.
+    fn send_job(&self, address: &str, request: Bytes) -> BoxFuture<'static, Result<Bytes, String>>;
+
+    fn read_clock(&self) -> Instant;
+
+    fn start_timer(&self, duration: Duration) -> BoxFuture<'static, ()>;
+}

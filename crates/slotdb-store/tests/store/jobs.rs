@@ -1,0 +1,188 @@
+//! Flush and merge jobs on a worker that succeeds, fails, hangs or answers late.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, pending};
+use parking_lot::Mutex;
+use slotdb_checkpoint::{
+    ARCHIVE_DIRECTORY, Checkpointer, JobConfig, JobCounters, JobNetwork, JobWorker, TABLE_DIRECTORY,
+};
+use slotdb_format::time::Instant;
+use slotdb_lsm::compaction::TreeConfig;
+use slotdb_store::{ObjectClient, StorageConfig, create_table_cache, start_engine};
+use slotdb_test_database::{ARCHIVE, RETENTION, TestDatabase, list_paths};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Behaviour {
+    Execute,
+    Fail,
+    SendGarbage,
+    Hang,
+}
+
+/// Two other nodes that share a worker. Its clock advances only by the timers of a hanging request, so no test depends on real time.
+struct TestNetwork {
+    worker: JobWorker,
+    behaviour: Behaviour,
+    requests: Mutex<Vec<Bytes>>,
+    clock: Arc<Mutex<Instant>>,
+}
+
+struct TestCluster {
+    database: TestDatabase,
+    network: Arc<TestNetwork>,
+    own_counters: Arc<JobCounters>,
+    worker_counters: Arc<JobCounters>,
+}
+
+impl JobNetwork for TestNetwork {
+    fn list_workers(&self) -> Vec<String> {
+        // The first is the standby, which gets a job only beside others.
+        ["standby", "worker"].map(str::to_owned).into()
+    }
+
+    fn send_job(&self, _address: &str, request: Bytes) -> BoxFuture<'static, Result<Bytes, String>> {
+        self.requests.lock().push(request.clone());
+        let (worker, behaviour) = (self.worker.clone(), self.behaviour);
+        Box::pin(async move {
+            match behaviour {
+                Behaviour::Execute => Ok(worker.handle_request(request).await),
+                Behaviour::Fail => Err("the connection failed".to_owned()),
+                Behaviour::SendGarbage => Ok(request),
+                Behaviour::Hang => pending().await,
+            }
+        })
+    }
+
+    fn read_clock(&self) -> Instant {
+        *self.clock.lock()
+    }
+
+    fn start_timer(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        if self.behaviour != Behaviour::Hang {
+            return pending().boxed();
+        }
+        let (due_at, clock) = (self.read_clock() + duration, self.clock.clone());
+        Box::pin(async move {
+            let mut now = clock.lock();
+            *now = due_at.max(*now);
+        })
+    }
+}
+
+fn create_config() -> TreeConfig {
+    TreeConfig { table_bytes: 300, block_bytes: 100, merge_width: 3, ..TreeConfig::default() }
+}
+
+fn create_worker(client: &ObjectClient, counters: &Arc<JobCounters>) -> JobWorker {
+    let engine = start_engine(create_table_cache(client.clone(), &StorageConfig::default()), create_config()).unwrap();
+    slotdb_store::create_worker(
+        &engine,
+        Arc::new(client.clone()),
+        ARCHIVE,
+        Arc::new(slotdb_lsm::segments::NoSegments),
+        counters.clone(),
+    )
+}
+
+fn get_count(counter: &AtomicU64) -> u64 {
+    counter.load(Relaxed)
+}
+
+impl TestCluster {
+    /// Each layer after the first of a checkpoint is a job.
+    async fn create(behaviour: Behaviour, max_sent_percent: usize) -> Self {
+        let mut database = TestDatabase::create().await;
+        let (own_counters, worker_counters) = (Arc::default(), Arc::default());
+        let worker = create_worker(&database.client, &worker_counters);
+        let network = Arc::new(TestNetwork { worker, behaviour, requests: Mutex::default(), clock: Arc::default() });
+        database.checkpointer =
+            Checkpointer::new(create_worker(&database.client, &own_counters), Some(network.clone()), RETENTION);
+        database.checkpointer.set_job_config(JobConfig { flush_bytes: 1, max_sent_percent });
+        Self { database, network, own_counters, worker_counters }
+    }
+
+    /// Publishes four layers in each round, which overwrite and delete each other's rows.
+    async fn run_rounds(&mut self, round_count: usize) {
+        for _ in 0..round_count {
+            for _ in 0..4 {
+                self.database.write_batches(4).await;
+                self.database.state.seal_layer(self.database.cursor);
+            }
+            self.database.publish_and_collect().await;
+            self.database.assert_recoverable().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn another_node_flushes_and_merges() {
+    let mut cluster = TestCluster::create(Behaviour::Execute, 100).await;
+    cluster.run_rounds(6).await;
+    let TestCluster { own_counters, worker_counters, .. } = &cluster;
+    assert_eq!(get_count(&own_counters.flush_count) + get_count(&worker_counters.flush_count), 6 * 3);
+    assert!(get_count(&worker_counters.flush_count) > 0 && get_count(&worker_counters.merge_count) > 0);
+    assert_eq!(get_count(&own_counters.repeated_count), 0);
+}
+
+#[tokio::test]
+async fn a_flush_of_inline_values_stays_on_the_checkpointer() {
+    let mut cluster = TestCluster::create(Behaviour::Execute, JobConfig::default().max_sent_percent).await;
+    cluster.run_rounds(2).await;
+    assert_eq!(get_count(&cluster.own_counters.flush_count), 2 * 3);
+    assert_eq!(get_count(&cluster.worker_counters.flush_count), 0);
+}
+
+#[tokio::test]
+async fn the_jobs_of_a_faulty_node_are_repeated_and_it_gets_no_more() {
+    for behaviour in [Behaviour::Fail, Behaviour::SendGarbage, Behaviour::Hang] {
+        let mut cluster = TestCluster::create(behaviour, 100).await;
+        cluster.run_rounds(2).await;
+        let sent_count = get_count(&cluster.own_counters.sent_count);
+        assert!(sent_count > 0, "{behaviour:?}");
+        cluster.run_rounds(2).await;
+        assert_eq!(get_count(&cluster.own_counters.sent_count), sent_count, "{behaviour:?}: the node is suspended");
+        assert_eq!(get_count(&cluster.own_counters.repeated_count), sent_count, "{behaviour:?}");
+
+        let resume_at = cluster.network.read_clock() + Duration::from_secs(60);
+        *cluster.network.clock.lock() = resume_at;
+        cluster.run_rounds(1).await;
+        assert!(get_count(&cluster.own_counters.sent_count) > sent_count, "{behaviour:?}: the suspension ends");
+    }
+}
+
+#[tokio::test]
+async fn the_objects_of_late_jobs_are_collected() {
+    let mut cluster = TestCluster::create(Behaviour::Execute, 100).await;
+    cluster.run_rounds(3).await;
+    let store = cluster.database.store.clone();
+    let list_objects =
+        async || [list_paths(&store, TABLE_DIRECTORY).await, list_paths(&store, ARCHIVE_DIRECTORY).await];
+    let earlier_paths = list_objects().await.concat();
+    let requests = cluster.network.requests.lock().clone();
+    for request in requests {
+        cluster.network.worker.handle_request(request).await;
+    }
+    let mut late_paths = list_objects().await;
+    late_paths.iter_mut().for_each(|paths| paths.retain(|path| !earlier_paths.contains(path)));
+    assert!(late_paths.iter().all(|paths| !paths.is_empty()), "the repeats have written tables and archive objects");
+
+    cluster.database.assert_recoverable().await;
+    cluster.run_rounds(3).await;
+    let remaining_paths = list_objects().await.concat();
+    assert_eq!(late_paths.concat().into_iter().find(|path| remaining_paths.contains(path)), None);
+}
+
+#[tokio::test]
+async fn a_malformed_request_gets_an_error() {
+    let cluster = TestCluster::create(Behaviour::Execute, 100).await;
+    for request in [&b""[..], b"\xff\xff\xff\xff", b"\x01\0\0\0\x10\x07"] {
+        let response = cluster.network.worker.handle_request(Bytes::from_static(request)).await;
+        assert!(String::from_utf8_lossy(&response).contains("the job cannot be decoded"), "{response:?}");
+    }
+}

@@ -1,0 +1,95 @@
+//! Flush and merge jobs while their workers are killed, paused and cut off.
+
+use std::time::Duration;
+
+use slotdb_checkpoint::JobConfig;
+use slotdb_format::planted_bugs::PlantedBug;
+use slotdb_sim::oracle::{CheckResult, Property};
+use slotdb_sim::process::ClientSettings;
+use slotdb_sim::simulation::{Fault, NodeFault, RunReport, Scenario, Target, run_scenario};
+
+use crate::failover::SECOND;
+use crate::planted_bugs::assert_caught;
+
+const NODE_COUNT: usize = 5;
+
+/// Every layer is a range of its own, and a layer is sealed more often than a checkpoint is written.
+fn create_scenario(seed: u64) -> Scenario {
+    let mut scenario = Scenario::new_healthy(seed, NODE_COUNT);
+    for node in &mut scenario.nodes {
+        node.tuning.layer_age = Duration::from_millis(100);
+        node.retention.default_ms = 1000;
+        node.engine.jobs = JobConfig { flush_bytes: 1, max_sent_percent: 100 };
+        (node.engine.tree.table_bytes, node.engine.tree.block_bytes) = (1500, 300);
+    }
+    let create_client = |index| ClientSettings { max_interval_ms: 60, ..ClientSettings::new_pinned(index) };
+    scenario.clients = (0..3).map(create_client).collect();
+    Scenario { duration: 6 * SECOND, ..scenario }
+}
+
+/// `fault` hits one node after another, so it finds each role: leader, checkpointer and worker.
+fn run_with_fault(seed: u64, fault: NodeFault, repair: Option<Fault>) -> CheckResult<RunReport> {
+    let mut scenario = create_scenario(seed);
+    for index in 0..NODE_COUNT {
+        let time = SECOND + 2 * SECOND * index as u32;
+        scenario.faults.push((time, Fault::Node(Target::Node((index + seed as usize) % NODE_COUNT), fault)));
+        scenario.faults.extend(repair.map(|repair| (time + SECOND * 19 / 10, repair)));
+    }
+    run_scenario(Scenario { duration: 12 * SECOND, ..scenario })
+}
+
+fn assert_jobs_are_repeated(fault: NodeFault, repair: Option<Fault>) {
+    let run_seed = |seed| run_with_fault(seed, fault, repair).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    let repeated_count: u64 = (0..5).map(|seed| run_seed(seed).statistics.repeated_job_count).sum();
+    assert!(repeated_count > 0, "{fault:?} has hit no job");
+}
+
+#[test]
+fn healthy_workers_flush_and_merge() {
+    let statistics = run_scenario(create_scenario(0)).unwrap().statistics;
+    assert!(statistics.flush_job_count > 10 && statistics.merge_job_count > 3, "{statistics:?}");
+    assert!(statistics.sent_job_count > 10, "{statistics:?}");
+}
+
+#[test]
+fn the_jobs_of_a_killed_worker_are_repeated() {
+    for closes_sockets in [true, false] {
+        assert_jobs_are_repeated(NodeFault::Kill { downtime: SECOND * 3 / 2, closes_sockets }, None);
+    }
+}
+
+#[test]
+fn the_jobs_of_a_paused_worker_are_repeated() {
+    assert_jobs_are_repeated(NodeFault::Pause(SECOND * 3 / 2), None);
+}
+
+#[test]
+fn the_jobs_of_a_worker_that_is_cut_off_are_repeated() {
+    let partition = NodeFault::Partition { blocks_incoming: false, blocks_outgoing: true, includes_clients: false };
+    assert_jobs_are_repeated(partition, Some(Fault::HealNetwork));
+    assert_jobs_are_repeated(NodeFault::DisconnectStore, Some(Fault::ReconnectStore));
+}
+
+fn run_healthy_workers(seed: u64) -> CheckResult<RunReport> {
+    run_scenario(create_scenario(seed))
+}
+
+#[test]
+fn a_job_that_drops_removals_is_caught() {
+    assert_caught(PlantedBug::FlushJobDropsRemovals, run_healthy_workers, Property::SnapshotRead);
+}
+
+#[test]
+fn runs_in_the_wrong_order_are_caught() {
+    assert_caught(PlantedBug::StackFlushedRunsInReverse, run_healthy_workers, Property::SnapshotRead);
+}
+
+#[test]
+fn a_checkpoint_with_a_gap_is_caught() {
+    assert_caught(PlantedBug::PublishAfterFlushGap, run_healthy_workers, Property::Durability);
+}
+
+#[test]
+fn collecting_the_output_of_a_running_job_is_caught() {
+    assert_caught(PlantedBug::CollectFlushJobOutput, run_healthy_workers, Property::NoCrash);
+}
