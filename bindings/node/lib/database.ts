@@ -1,9 +1,17 @@
-/** The client and its watches. */
+/** The client, its watches and its views. */
 
 import { checkClosureResult, limitArguments } from "./calls.js";
 import { InvalidInputError } from "./errors.js";
 import { decodeJson, encodeJson } from "./json.js";
-import { awaitNative, callNative, executeCall, type NativeDatabase, type NativeWatch, nativeModule } from "./native.js";
+import {
+  awaitNative,
+  callNative,
+  executeCall,
+  type NativeDatabase,
+  type NativeView,
+  type NativeWatch,
+  nativeModule,
+} from "./native.js";
 import { SequentialReader } from "./reader.js";
 import { ReadWriteTransaction, TransactionBuilder } from "./transaction.js";
 import type * as types from "./types.js";
@@ -19,11 +27,19 @@ export class Database {
 
   /** `addresses` are `host:port` strings, or one string with commas between them. The first request connects. */
   static connect(addresses: string | readonly string[], options: types.ConnectOptions = {}): Database {
-    const { token, caCertificatePem, tlsServerName, databaseId, discoverNodes, ...handleOptions } =
+    const { token, caCertificatePem, tlsServerName, databaseId, discoverNodes, applicationName, ...handleOptions } =
       wire.readOptions(options);
     const list = typeof addresses === "string" ? addresses.split(",").map((address) => address.trim()) : addresses;
     if (!Array.isArray(list)) throw new InvalidInputError(`addresses must be a string or an array, not ${list}`);
-    const argumentsJson = encodeJson([list, token, caCertificatePem, tlsServerName, databaseId, discoverNodes]);
+    const argumentsJson = encodeJson([
+      list,
+      token,
+      caCertificatePem,
+      tlsServerName,
+      databaseId,
+      discoverNodes,
+      applicationName,
+    ]);
     const native = callNative(() => new nativeModule.Database(argumentsJson));
     return new Database(native, handleOptions);
   }
@@ -168,13 +184,33 @@ export class Database {
     table: string | readonly (string | readonly [string, types.Key])[],
     options: types.WatchOptions,
   ): Watch<T> {
-    const { after, prefix = [], previous = false } = wire.validateOptions(options, "after", "prefix", "previous");
+    const names = ["after", "snapshot", "prefix", "previous", "fields", "coalesceMs"] as const;
+    const {
+      after,
+      snapshot,
+      prefix = [],
+      previous = false,
+      fields,
+      coalesceMs,
+    } = wire.validateOptions(options, ...names);
+    if ((snapshot === true) === (after !== undefined && after !== null))
+      throw new InvalidInputError("a watch needs either after or snapshot: true");
     const pairs = [table]
       .flat()
       .map((element) => (typeof element === "string" ? ([element, prefix] as const) : element));
     const tables = wire.encodeKeys(pairs).map(([table, prefix]) => ({ table, prefix }));
-    const native = callNative(() => this.#native.watch(encodeJson({ tables, after, previous })));
-    return new Watch(native, after);
+    const native = callNative(() =>
+      this.#native.watch(encodeJson({ tables, after, previous, fields, coalesce_ms: coalesceMs })),
+    );
+    return new Watch(native, after ?? 0);
+  }
+
+  /** A local copy of the rows under `prefix`, which one watch keeps current from its first read on. */
+  view<T = unknown>(table: string, options: types.ViewOptions = {}): View<T> {
+    const { prefix = [], fields } = wire.validateOptions(options, "prefix", "fields");
+    return new View(
+      callNative(() => this.#native.view(encodeJson([...wire.encodeKeys([[table, prefix]]).flat(), fields]))),
+    );
   }
 
   /** Returns the verdict of a write whose outcome was unknown, or aborts it for good. */
@@ -268,6 +304,26 @@ export class Database {
   }
 }
 
+/** An idle view does not keep the process alive. */
+export class View<T = unknown> {
+  readonly #native: NativeView;
+
+  constructor(native: NativeView) {
+    this.#native = native;
+  }
+
+  /** What a `local` scan could return now. It sends nothing while the copy is current. */
+  async readRows(): Promise<types.Page<T>> {
+    const page = decodeJson(await awaitNative(callNative(() => this.#native.readRows()))) as wire.WirePage;
+    return wire.createPage(page, page.rows.map(wire.decodeRow<T>));
+  }
+
+  /** Frees the copy and ends its watch, without waiting for the garbage collector. */
+  close(): void {
+    this.#native.close();
+  }
+}
+
 /** Whole transactions in log order. After an error, reading again continues without a gap or a repeat. */
 export class Watch<T = unknown> implements AsyncIterable<types.ChangeSet<T>> {
   readonly #native: NativeWatch;
@@ -312,6 +368,7 @@ export class Watch<T = unknown> implements AsyncIterable<types.ChangeSet<T>> {
 }
 
 limitArguments<Pick<typeof Database, "connect">>(Database, { connect: 2 });
+limitArguments(View.prototype, { readRows: 0 });
 limitArguments(Watch.prototype, { readChangeSet: 0 });
 limitArguments(Database.prototype, {
   advanceLastPosition: 1,
@@ -339,6 +396,7 @@ limitArguments(Database.prototype, {
   setRetention: 1,
   splitRanges: 3,
   transaction: 1,
+  view: 2,
   waitUntilFolded: 0,
   waitUntilMirrored: 1,
   watch: 2,

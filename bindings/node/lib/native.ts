@@ -17,12 +17,18 @@ export interface NativeDatabase extends NativeExecutor {
   scanPage(argumentsJson: string): Promise<string>;
   scanPageJson(argumentsJson: string): Promise<[Uint8Array, number, string | null]>;
   watch(argumentsJson: string): NativeWatch;
+  view(argumentsJson: string): NativeView;
   beginTransaction(): NativeTransaction;
 }
 
 export interface NativeWatch {
   /** Gives the resume position, and the parts of a change set if there is one. */
   readChangeSet(): Promise<[number, string[]]>;
+  close(): void;
+}
+
+export interface NativeView {
+  readRows(): Promise<string>;
   close(): void;
 }
 

@@ -29,6 +29,8 @@ export interface ConnectOptions extends Options {
   databaseId?: string;
   /** With `false`, the client does not use the other nodes of the cluster while no given address answers. */
   discoverNodes?: boolean;
+  /** Names the client in `slotdb status` and the metrics. */
+  applicationName?: string;
 }
 
 /** Rows under `prefix`, from `start` inclusive to `end` exclusive. With `index`, these bound the indexed values. */
@@ -52,9 +54,22 @@ export interface PageOptions extends ScanOptions {
   cursor?: string | null;
 }
 
+export interface ViewOptions {
+  prefix?: Key;
+  /** Each value has only the fields at these paths. */
+  fields?: readonly string[];
+}
+
+/** It needs either `after` or `snapshot`. */
 export interface WatchOptions {
   /** The watch starts with the first transaction after this position. */
-  after: number;
+  after?: number;
+  /** The first change set has every row. */
+  snapshot?: boolean;
+  /** Each value has only the fields at these paths. */
+  fields?: readonly string[];
+  /** A change set comes at most this often, and has the last change of each row. */
+  coalesceMs?: number;
   /** It applies to each table that has no prefix of its own. */
   prefix?: Key;
   /** Whether each change has the row before it. */

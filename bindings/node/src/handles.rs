@@ -1,12 +1,15 @@
 //! The classes that `lib/native.ts` declares. Arguments named `*_json` are JSON text.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use napi::bindgen_prelude::{Buffer, Object};
 use napi::{Env, Result};
 use napi_derive::napi;
-use slotdb::json::{JsonPage, JsonWatchRanges, estimate_row_bytes};
-use slotdb::{ConnectOptions, CursorPage, DatabaseId, InvalidInput, Position, TableChange, TableChangeSet};
+use slotdb::json::{JsonKey, JsonPage, JsonWatchRanges, estimate_row_bytes};
+use slotdb::{
+    ConnectOptions, CursorPage, DatabaseId, InvalidInput, KeyRange, Position, TableChange, TableChangeSet, WatchOptions,
+};
 use tokio::sync::{Mutex, watch};
 
 use crate::calls::{DatabaseCall, HandleOptions, RowRead, ScanOptions, TransactionRead, TransactionWrite};
@@ -14,7 +17,8 @@ use crate::rows::{encode_change_set, encode_page};
 use crate::runtime::spawn_promise;
 use crate::text::{convert_error, parse_json};
 
-type ConnectArguments = (Vec<String>, Option<String>, Option<String>, Option<String>, Option<String>, Option<bool>);
+type ConnectArguments =
+    (Vec<String>, Option<String>, Option<String>, Option<String>, Option<String>, Option<bool>, Option<String>);
 
 #[napi]
 pub struct Database(slotdb::Database);
@@ -23,7 +27,7 @@ pub struct Database(slotdb::Database);
 impl Database {
     #[napi(constructor)]
     pub fn new(arguments_json: String) -> Result<Self> {
-        let (addresses, token, pem, tls_server_name, database_id, discover_nodes): ConnectArguments =
+        let (addresses, token, pem, tls_server_name, database_id, discover_nodes, application_name): ConnectArguments =
             parse_json(&arguments_json).map_err(convert_error)?;
         let ca_certificate_pem = pem.map(String::into_bytes);
         let database_id = database_id.as_deref().map(str::parse::<DatabaseId>).transpose();
@@ -34,6 +38,7 @@ impl Database {
             ca_certificate_pem,
             tls_server_name,
             discover_nodes: discover_nodes.unwrap_or(true),
+            application_name,
             ..ConnectOptions::default()
         };
         slotdb::Database::connect_lazily(addresses, options).map(Self).map_err(convert_error)
@@ -88,9 +93,23 @@ impl Database {
 
     #[napi]
     pub fn watch(&self, env: &Env, arguments_json: String) -> Result<Watch> {
-        let WatchArguments { tables, after, previous } = parse_json(&arguments_json).map_err(convert_error)?;
-        let watch = Some(Reader::new(env, self.0.watch_tables(tables.0.include_previous(previous), after)));
-        Ok(Watch { watch, is_closed: watch::Sender::new(false) })
+        let WatchArguments { tables, after, previous, fields, coalesce_ms } =
+            parse_json(&arguments_json).map_err(convert_error)?;
+        let options = fields.into_iter().fold(tables.0.include_previous(previous), WatchOptions::fields);
+        let options = coalesce_ms.map(Duration::from_millis).into_iter().fold(options, WatchOptions::coalesce);
+        let watch = match after {
+            Some(after) => self.0.watch_tables(options, after),
+            None => self.0.watch_from_snapshot(options),
+        };
+        Ok(Watch { watch: Some(Reader::new(env, watch)), is_closed: watch::Sender::new(false) })
+    }
+
+    #[napi]
+    pub fn view(&self, arguments_json: String) -> Result<View> {
+        let (table, JsonKey(prefix), fields): (String, JsonKey, Option<Vec<String>>) =
+            parse_json(&arguments_json).map_err(convert_error)?;
+        let view = fields.into_iter().fold(self.0.view(&table, KeyRange::prefix(prefix)), slotdb::View::fields);
+        Ok(View(Some(Rc::new(view))))
     }
 
     #[napi]
@@ -172,8 +191,29 @@ impl Pages {
 #[derive(serde::Deserialize)]
 struct WatchArguments {
     tables: JsonWatchRanges,
-    after: Position,
+    /// Without it, the watch starts with a snapshot.
+    after: Option<Position>,
     previous: bool,
+    fields: Option<Vec<String>>,
+    coalesce_ms: Option<u64>,
+}
+
+/// `None` once the handle is closed.
+#[napi]
+pub struct View(Option<Rc<slotdb::View>>);
+
+#[napi]
+impl View {
+    #[napi]
+    pub fn read_rows<'env>(&self, env: &'env Env) -> Result<Object<'env>> {
+        let view = self.0.clone().ok_or_else(|| convert_error(InvalidInput::new("the view is closed").into()))?;
+        spawn_promise(env, async move { encode_page(view.read_rows().await?, true, None) })
+    }
+
+    #[napi]
+    pub fn close(&mut self) {
+        self.0 = None;
+    }
 }
 
 #[napi]

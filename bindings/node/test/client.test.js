@@ -148,6 +148,27 @@ test("closing a watch ends its pending read, and a new watch resumes", async (co
   assert.equal((await database.watch("rows", { after: watch.resumePosition }).readChangeSet())?.position, position);
 });
 
+test("a watch starts with a snapshot and coalesces fields, and a view has own writes", async (context) => {
+  const { database } = await startDatabase(context);
+  const put = (/** @type {number} */ a) => database.transaction().put("rows", [1, 2], { a, b: 0 }).commit();
+  await put(0);
+  const watch = database.watch("rows", { snapshot: true, fields: ["a"], coalesceMs: 50 });
+  const view = database.view("rows", { prefix: [1, 2], fields: ["a"] });
+  const readChanges = async () => (await watch.readChangeSet())?.changes.map((change) => change.value);
+  assert.deepEqual(await readChanges(), [{ a: 0 }]);
+  for (const a of [1, 2, 3]) {
+    await put(a);
+    assert.deepEqual(
+      (await view.readRows()).rows.map((row) => row.value),
+      [{ a }],
+    );
+  }
+  assert.deepEqual(await readChanges(), [{ a: 3 }]);
+  view.close();
+  await assert.rejects(view.readRows(), InvalidInputError);
+  assert.throws(() => database.watch("rows", {}), /either after or snapshot/);
+});
+
 test("the resume position of a waiting watch follows writes outside its range", async (context) => {
   const { database } = await startDatabase(context);
   const watch = database.watch("rows", { prefix: 1, after: database.lastPosition });

@@ -208,6 +208,10 @@ pub fn parse_bounds(range: &Bound<'_, PyAny>) -> PyResult<[Option<Key>; 3]> {
 }
 
 /// `options` is a `ScanOptions` dictionary. The range is the intersection of `prefix`, `start` and `end`.
+pub fn parse_fields(paths: &Bound<'_, PyAny>) -> PyResult<Vec<String>> {
+    paths.extract().map_err(|_| create_argument_error("fields", "a list of str", paths))
+}
+
 pub fn parse_scan(table: &str, options: &Bound<'_, PyDict>) -> PyResult<Scan> {
     let (mut prefix, mut start, mut end) = (None, None, None);
     let (mut index, mut is_reverse, mut limit) = (None::<String>, false, usize::MAX);
@@ -226,9 +230,7 @@ pub fn parse_scan(table: &str, options: &Bound<'_, PyDict>) -> PyResult<Scan> {
                 is_reverse = value.extract().map_err(|_| create_argument_error("reverse", "a bool", &value))?
             }
             "where" => filters = parse_filters(&value)?,
-            "fields" => {
-                paths = Some(value.extract().map_err(|_| create_argument_error("fields", "a list of str", &value))?)
-            }
+            "fields" => paths = Some(parse_fields(&value)?),
             "keys_only" => {
                 is_keys_only = value.extract().map_err(|_| create_argument_error("keys_only", "a bool", &value))?
             }

@@ -8,13 +8,13 @@ use slotdb::{
 };
 
 use crate::arguments::{
-    create_input_error, parse_consistency, parse_duration, parse_key, parse_keys, parse_optional_duration, parse_route,
-    parse_scan, parse_unsigned, parse_value,
+    create_input_error, parse_consistency, parse_duration, parse_fields, parse_key, parse_keys,
+    parse_optional_duration, parse_route, parse_scan, parse_unsigned, parse_value,
 };
 use crate::objects::FractionType;
 use crate::operation::Operation;
 use crate::results::convert_error;
-use crate::streams::{MergedPage, Pages, Watch};
+use crate::streams::{MergedPage, Pages, View, Watch};
 use crate::transaction::{ReadWriteTransaction, TransactionBuilder};
 
 #[pyclass(frozen, module = "slotdb._native")]
@@ -23,6 +23,7 @@ pub struct Database(slotdb::Database, FractionType);
 #[pymethods]
 impl Database {
     #[new]
+    #[expect(clippy::too_many_arguments, reason = "they are keyword arguments")]
     fn new(
         py: Python<'_>,
         addresses: Vec<String>,
@@ -31,6 +32,7 @@ impl Database {
         tls_server_name: Option<String>,
         database_id: Option<&str>,
         discover_nodes: bool,
+        application_name: Option<String>,
     ) -> PyResult<Self> {
         let database_id = database_id.map(str::parse::<DatabaseId>).transpose();
         let database_id = database_id.map_err(|error| convert_error(py, InvalidInput(error.to_string()).into()))?;
@@ -40,6 +42,7 @@ impl Database {
             ca_certificate_pem,
             tls_server_name,
             discover_nodes,
+            application_name,
             ..ConnectOptions::default()
         };
         slotdb::Database::connect_lazily(addresses, options)
@@ -160,13 +163,31 @@ impl Database {
         Ok(self.create_operation(|database| async move { database.find_split_keys(&scan, part_count).await }))
     }
 
-    /// `prefixes` has a `(table, prefix)` pair for each range.
-    fn watch(&self, prefixes: &Bound<'_, PyAny>, after: &Bound<'_, PyAny>, previous: bool) -> PyResult<Watch> {
+    /// `prefixes` has a `(table, prefix)` pair for each range. Without `after`, the watch starts with a snapshot.
+    fn watch(
+        &self,
+        prefixes: &Bound<'_, PyAny>,
+        after: Option<&Bound<'_, PyAny>>,
+        previous: bool,
+        fields: Option<&Bound<'_, PyAny>>,
+        coalesce: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Watch> {
         let mut options = WatchOptions::new().include_previous(previous);
         for (table, prefix) in parse_keys(prefixes)? {
             options = options.table(&table, KeyRange::prefix(prefix));
         }
-        Ok(Watch::new(self.0.watch_tables(options, Position(parse_unsigned("after", after)?)), self.1))
+        let options = fields.map(parse_fields).transpose()?.into_iter().fold(options, WatchOptions::fields);
+        let options = parse_optional_duration("coalesce", coalesce)?.into_iter().fold(options, WatchOptions::coalesce);
+        let watch = match after {
+            Some(after) => self.0.watch_tables(options, Position(parse_unsigned("after", after)?)),
+            None => self.0.watch_from_snapshot(options),
+        };
+        Ok(Watch::new(watch, after.is_none() || coalesce.is_some(), self.1))
+    }
+
+    fn view(&self, table: &str, prefix: &Bound<'_, PyAny>, fields: Option<&Bound<'_, PyAny>>) -> PyResult<View> {
+        let view = self.0.view(table, KeyRange::prefix(parse_key(prefix)?));
+        Ok(View(fields.map(parse_fields).transpose()?.into_iter().fold(view, slotdb::View::fields).into(), self.1))
     }
 
     fn resolve_intent(&self, intent_id: &str) -> PyResult<Operation> {

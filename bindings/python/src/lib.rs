@@ -25,7 +25,7 @@ mod _native {
         event_loop::Dispatcher,
         imports::load_imports,
         operation::Operation,
-        streams::{BlockingIterator, Pages, Watch},
+        streams::{BlockingIterator, Pages, View, Watch},
         transaction::{ReadWriteTransaction, TransactionBuilder},
     };
 }

@@ -1,4 +1,4 @@
-//! Paged scans and watches. Concurrent readers of one object take turns.
+//! Paged scans, watches and views. Concurrent readers of one scan or watch take turns.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -169,6 +169,17 @@ impl ToPython for MergedPage {
     }
 }
 
+#[pyclass(frozen, module = "slotdb._native")]
+pub struct View(pub Arc<slotdb::View>, pub FractionType);
+
+#[pymethods]
+impl View {
+    fn read_rows(&self) -> Operation {
+        let view = self.0.clone();
+        Operation::new(async move { view.read_rows().await }).with_fraction_type(self.1)
+    }
+}
+
 type WatchReader = Reader<slotdb::Watch<TableChangeSet>, TableChangeSet>;
 
 #[pyclass(frozen, module = "slotdb._native")]
@@ -176,16 +187,19 @@ pub struct Watch {
     reader: SharedReader<slotdb::Watch<TableChangeSet>, TableChangeSet>,
     /// A copy that can be read while `reader` is locked. It covers no change set that was not returned.
     resume_position: Arc<AtomicU64>,
+    /// Its value before the last change set, if that may be a snapshot or cover several transactions.
+    previous_position: Option<Arc<AtomicU64>>,
     discarded_items: DiscardedItems,
     fraction_type: FractionType,
 }
 
 impl Watch {
-    pub fn new(watch: slotdb::Watch<TableChangeSet>, fraction_type: FractionType) -> Self {
+    pub fn new(watch: slotdb::Watch<TableChangeSet>, merges_changes: bool, fraction_type: FractionType) -> Self {
         let resume_position = Arc::new(watch.get_resume_position().0.into());
         Self {
             reader: SharedReader::new(watch),
             resume_position,
+            previous_position: merges_changes.then(Arc::default),
             discarded_items: DiscardedItems::default(),
             fraction_type,
         }
@@ -204,12 +218,16 @@ impl ToPython for WatchResult {
 impl Watch {
     fn create_read_operation(&self, timeout: Option<Duration>) -> PyResult<Operation> {
         let (reader, resume_position) = (self.reader.get_reader()?, self.resume_position.clone());
+        let previous_position = self.previous_position.clone();
         let read = async move {
             let mut reader = reader.lock_owned().await;
             while reader.unreturned.get_mut().is_none() {
                 resume_position.store(reader.source.get_resume_position().0, Ordering::Relaxed);
                 reader.unreturned =
                     reader.source.next_change_set_or_progress().await?.map(UnreturnedItem::Received).into();
+            }
+            if let Some(position) = previous_position {
+                position.store(resume_position.load(Ordering::Relaxed), Ordering::Relaxed);
             }
             Ok(Some(WatchResult(reader, resume_position)))
         };
@@ -245,6 +263,10 @@ impl Watch {
 
     fn get_resume_position(&self, py: Python<'_>) -> u64 {
         let discarded_position = self.discarded_items.get_min_position(py);
-        discarded_position.map_or(self.resume_position.load(Ordering::Relaxed), |position| position - 1)
+        match (discarded_position, &self.previous_position) {
+            (None, _) => self.resume_position.load(Ordering::Relaxed),
+            (Some(position), None) => position - 1,
+            (Some(_), Some(previous_position)) => previous_position.load(Ordering::Relaxed),
+        }
     }
 }

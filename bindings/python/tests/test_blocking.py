@@ -131,6 +131,35 @@ def test_signal_interrupts_a_watch_without_losing_a_change(database: slotdb.Data
     assert next(iter(watch)).position == position <= watch.resume_position
 
 
+def test_watch_starts_with_a_snapshot_and_coalesces_fields(database: slotdb.Database, table: str) -> None:
+    database.transaction().put(table, 1, {"a": 0, "b": 0}).commit()
+    watch = database.watch(table, snapshot=True, fields=["a"], coalesce=0.05)
+    change_sets = iter(watch)
+    assert watch.resume_position == 0
+    assert [change.value for change in next(change_sets).changes] == [{"a": 0}]
+    positions = [database.transaction().put(table, 1, {"a": number, "b": 0}).commit().position for number in (1, 2)]
+    change_set = next(change_sets)
+    assert (change_set.position, [change.value for change in change_set.changes]) == (positions[1], [{"a": 2}])
+    with pytest.raises(slotdb.InvalidInputError, match="either after or snapshot"):
+        database.watch(table)
+
+
+def test_view_has_own_writes_in_threads_and_after_a_fork(database: slotdb.Database, table: str) -> None:
+    view = database.view(table, prefix=1, fields=["a"])
+
+    def write_and_read(key: int) -> bool:
+        database.transaction().put(table, (1, key), {"a": key, "b": 0}).put(table, (2, key), {}).commit()
+        rows = view.read_rows().rows
+        return {"a": key} in [row.value for row in rows] and all(row.key[0] == 1 for row in rows)
+
+    with ThreadPoolExecutor(4) as executor:
+        assert all(executor.map(write_and_read, range(40)))
+    if (process_id := os.fork()) == 0:
+        os._exit(0 if write_and_read(40) and write_and_read(41) else 1)
+    assert os.waitpid(process_id, 0)[1] == 0
+    assert write_and_read(42) and len(view.read_rows().rows) == 43
+
+
 def test_resume_position_of_a_waiting_watch_follows_other_writes(database: slotdb.Database, table: str) -> None:
     watch = database.watch(table, prefix=1, after=database.last_position)
     with ThreadPoolExecutor() as executor:

@@ -8,7 +8,7 @@ use slotdb_format::model::{Consistency, Insert, Operation, Query, ReadResponse, 
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{NodeStatistics, NodeStatus, ZonalNodeStatus};
 
-use super::{ClientError, RefusalReason};
+use super::{ClientError, RefusalReason, WatchProgress};
 
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
@@ -91,6 +91,8 @@ pub enum Reply {
     /// The version that its fold gave each row, if a local read of this client has returned the row before that.
     /// Otherwise 0, which no logged row has.
     FoldVersions(Vec<Position>),
+    /// An open watch has ended. It has got every change up to this position.
+    WatchInterrupted(Position),
 }
 
 /// Proof that an intent is durable.
@@ -116,6 +118,11 @@ pub enum ClientOutput {
     Reissued { request_id: RequestId, intent_id: IntentId },
     /// An insert that was acknowledged as `Stored` is now in the log.
     Folded { intent_id: IntentId, verdict: Verdict },
+    /// The next changes of a read of [`super::Client::allow_push`], which is open from now until it completes.
+    WatchPage { request_id: RequestId, response: ReadResponse },
+    /// Replaces the progress of all open watches, including those that are opened later. It `is_periodic` about once a
+    /// second.
+    WatchProgress { progress: WatchProgress, is_periodic: bool },
 }
 
 /// A request that the client has accepted.

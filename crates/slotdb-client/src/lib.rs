@@ -30,6 +30,8 @@ mod sequential_map;
 #[cfg(test)]
 mod tests;
 mod unfolded;
+mod view;
+mod watches;
 mod write_id;
 
 use std::collections::VecDeque;
@@ -61,6 +63,9 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientRequest, DenialCode, WriteLimit, get_timeout_ms};
 use slotdb_format::writer_day::WriterOwner;
 use unfolded::UnfoldedInserts;
+pub use view::{ReadLease, ViewRows};
+pub use watches::WatchProgress;
+use watches::Watches;
 pub use write_id::WriteId;
 
 /// One stuck request keeps every later verdict of its writer in the state, so the client then takes a new writer id.
@@ -74,6 +79,7 @@ pub struct Client {
     coalescer: Coalescer,
     pending: PendingRequests,
     unfolded: UnfoldedInserts,
+    watches: Watches,
     /// `WaitUntilFolded` requests, oldest first; some may have timed out.
     fold_waiters: VecDeque<RequestId>,
     /// Writes that are not queued until their attachment is small enough, oldest first.
@@ -101,6 +107,7 @@ impl Client {
             coalescer: Coalescer::default(),
             pending: PendingRequests::default(),
             unfolded: UnfoldedInserts::new(config.limits.max_unfolded_bytes.min(MAX_UNFOLDED_BYTES)),
+            watches: Watches::default(),
             fold_waiters: VecDeque::new(),
             held_writes: VecDeque::new(),
             intent_ids: IntentIds::new(config.seed, config.origin_time),
@@ -269,6 +276,7 @@ impl Client {
             self.handle_closed(now, connection_id, CloseReason::Failed(reason.to_owned()));
         }
         self.advance_relocation(now);
+        self.advance_watches(now);
         self.coalescer.handle_timeout(now);
         self.advance_discovery(now);
         if self.needs_connection() {
@@ -296,13 +304,18 @@ impl Client {
     }
 
     pub fn poll_output(&mut self) -> Option<ClientOutput> {
-        self.outputs.pop_front()
+        loop {
+            match self.outputs.pop_front()? {
+                ClientOutput::Complete { request_id, .. } if !self.watches.handle_completion(request_id) => {}
+                output => return Some(output),
+            }
+        }
     }
 
     /// The next message for the open connection.
     pub fn poll_transmit(&mut self, now: Instant) -> Option<(ConnectionId, ClientRequest)> {
         let connection_id = self.link.get_connection_id().filter(|_| self.link.is_writable())?;
-        if let Some(message) = self.link.poll_control_message() {
+        if let Some(message) = self.link.poll_control_message().or_else(|| self.watches.poll_close(connection_id)) {
             return Some((connection_id, message));
         }
         let request_id = self.pending.send_queue.find_sendable(self.limits.max_in_flight_requests);
@@ -312,7 +325,7 @@ impl Client {
         let (message, size_bytes) = self.create_message(now, request_id);
         let expected_latency = self.pending.send_queue.get_expected_latency().unwrap_or_default();
         self.link.get_liveness()?.handle_sent(now, size_bytes, expected_latency);
-        Some((connection_id, message))
+        Some((connection_id, self.watches.convert_message(message)))
     }
 
     /// When to call [`Self::handle_timeout`]; [`Instant::NEVER`] for an idle client.
@@ -323,6 +336,7 @@ impl Client {
             .min(link_deadline)
             .min(self.relocation.get_deadline())
             .min(self.coalescer.get_deadline())
+            .min(self.watches.get_deadline())
     }
 
     /// The highest position that this client has written, read or been given.

@@ -25,6 +25,10 @@ impl Client {
         if !self.is_current(connection_id) && !self.handle_secondary_response(now, connection_id, &response) {
             return;
         }
+        let Some(response) = self.handle_watch_response(now, connection_id, response) else {
+            self.link.get_liveness().into_iter().for_each(Liveness::end_transfer);
+            return self.handle_progress(now, connection_id);
+        };
         let is_control_message = matches!(
             response,
             ClientResponse::Pong
@@ -68,6 +72,7 @@ impl Client {
                     self.complete_request(request_id, Reply::Statistics(statistics));
                 }
             }
+            ClientResponse::WatchPage { .. } | ClientResponse::WatchProgress { .. } => unreachable!("it was handled"),
             ClientResponse::CreditLimit(limit) => {
                 self.pending.send_queue.credit_limits =
                     CreditLimits::from_single(limit.try_into().unwrap_or(usize::MAX))
@@ -252,6 +257,7 @@ impl Client {
 
     /// Ends every request whose caller is waiting. A write that has been sent gets an unknown outcome.
     pub fn fail_waiting_requests(&mut self, reason: &RefusalReason) {
+        self.close_open_watches();
         for request_id in self.pending.find_requests(|request| !request.is_stored()) {
             self.fail_request(request_id, reason.clone().into());
         }

@@ -87,6 +87,15 @@ impl UnfoldedInserts {
         self.intents.keys().next().copied()
     }
 
+    pub fn list_tables(&self) -> Vec<Name> {
+        let find_next =
+            |table: &Name| self.by_key.range((format!("{table}\0").into(), Key::default(), RequestId(0))..).next();
+        let first = self.by_key.first_key_value();
+        std::iter::successors(first, |((table, ..), _)| find_next(table))
+            .map(|((table, ..), _)| table.clone())
+            .collect()
+    }
+
     pub fn get_newest_request(&self) -> Option<RequestId> {
         self.intents.keys().next_back().copied()
     }
@@ -169,6 +178,7 @@ impl UnfoldedInserts {
             | Query::Mirror { .. }
             | Query::WrittenHeads
             | Query::IsCommitted { .. }
+            | Query::WatchProgress
             | Query::SplitKeys { .. }
             | Query::TableCreation { .. }
             | Query::Conflicts { .. }

@@ -17,6 +17,7 @@ mod reads;
 mod replica;
 #[cfg(test)]
 mod tests;
+mod watches;
 pub mod wire;
 
 pub use ingress::write_runs::{CommittedRun, ReceivedSubmission};
@@ -29,3 +30,5 @@ pub use reads::read_job::{ReadJob, ReadOutcome, ReadRetry};
 pub use reads::read_view::{LocalSnapshot, ReadView};
 pub use reads::verdict_job::{RepeatedVerdict, VerdictJob};
 pub use replica::decode_job::{DecodeJob, DecodeResult};
+pub use watches::update::WatchUpdate;
+pub use watches::{PageKind, WatchHub, WatchSink};

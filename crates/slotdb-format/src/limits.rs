@@ -1,5 +1,7 @@
 //! Limits on input. Clients check them before sending and nodes check them again.
 
+use std::time::Duration;
+
 /// Encoded size of a row key.
 pub const MAX_KEY_BYTES: usize = 2048;
 pub const MAX_KEY_PARTS: usize = 16;
@@ -46,6 +48,8 @@ pub const MAX_SCAN_OPERAND_BYTES: usize = 64 << 10;
 pub const MAX_SPLIT_PARTS: usize = 256;
 /// Ranges in one watch.
 pub const MAX_WATCH_RANGES: usize = 64;
+/// A read of changes returns empty after this long, and a client asks for the progress of its open watches this often.
+pub const MAX_WATCH_WAIT: Duration = Duration::from_secs(1);
 /// One message on a connection.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// The rows that one get returns.

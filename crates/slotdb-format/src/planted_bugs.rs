@@ -114,6 +114,18 @@ pub enum PlantedBug {
     GoalSkipsFloorCheck,
     /// A watch that reads the bucket takes a dropped table for one that does not exist yet.
     HistoryPassesDrop,
+    /// An open watch continues although its node has skipped batches.
+    PushSkipsGap,
+    /// An open watch is given back to the node without telling its client.
+    ProgressOvertakesPage,
+    /// A client applies the progress messages of a new connection to the watches of the previous one.
+    WatchSurvivesConnection,
+    /// A view's lease starts when the response arrives.
+    ViewLeaseStartsAtResponse,
+    /// A view returns rows that are overdue for expiry.
+    ViewIgnoresOverdueRows,
+    /// A view is read at a position before the client's last one.
+    ViewIgnoresLastPosition,
     /// A read at a position returns the state at the end of the replay that covers it.
     HistoryReadsEndOfReplay,
     /// A PUT of a table, a checkpoint or the floor that the store rejected counts as written.

@@ -44,6 +44,7 @@ impl KeyFilter {
             | Query::Mirror { .. }
             | Query::WrittenHeads
             | Query::IsCommitted { .. }
+            | Query::WatchProgress
             | Query::SplitKeys { .. }
             | Query::TableCreation { .. }
             | Query::Results { .. }

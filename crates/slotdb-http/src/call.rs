@@ -29,6 +29,7 @@ use tokio::time::{Instant, timeout};
 use crate::body_queue::{MAX_BODY_BYTES, MAX_UNQUEUED_BYTES};
 use crate::budget::Reservation;
 use crate::callers::Caller;
+use crate::connection_permit::ConnectionPermit;
 use crate::context::Context;
 use crate::error::ApiError;
 use crate::representation::{
@@ -55,6 +56,8 @@ pub struct Call {
     pub caller: Arc<Caller>,
     pub headers: HeaderMap,
     pub body: Bytes,
+    /// `None` for a connection past the limit.
+    pub connection_permit: Option<ConnectionPermit>,
     /// From the path and the query, percent-decoded.
     parameters: Vec<(String, String)>,
     body_reservation: Reservation,
@@ -90,6 +93,7 @@ impl Call {
         let mut call = Self {
             context,
             caller,
+            connection_permit: parts.extensions.remove(),
             headers: parts.headers,
             body: Bytes::new(),
             parameters,

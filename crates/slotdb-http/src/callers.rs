@@ -109,7 +109,10 @@ impl Callers {
         let local_grant = Grant { revocation: grant.rights_loss.clone(), ..grant.clone() };
         let node = self.node.with_local_access(local_grant).with_local_label(label.clone());
         let caller = Arc::new(Caller {
-            database: Database::from_node(node, ConnectOptions::default()),
+            database: Database::from_node(
+                node,
+                ConnectOptions { application_name: Some("http".to_owned()), ..ConnectOptions::default() },
+            ),
             request_budget,
             response_budget,
             write_budget,

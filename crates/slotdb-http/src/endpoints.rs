@@ -101,8 +101,9 @@ define_endpoints! {
         Some(ReadWrite), &["timeout_ms", "ttl_ms"], &[IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH];
     DELETE "/v1/tables/{table}/rows/{key}" => write::delete_row, Some(ReadWrite), TIMEOUT, &[IDEMPOTENCY_KEY, IF_MATCH];
     GET "/v1/tables/{table}/watch" => watch::watch_changes,
-        Some(ReadOnly), &["prefix", "start", "end", "after", "previous"], &[LAST_EVENT_ID];
-    GET "/v1/watch" => watch::watch_tables, Some(ReadOnly), &["tables", "after", "previous"], &[LAST_EVENT_ID];
+        Some(ReadOnly), &["prefix", "start", "end", "after", "previous", "snapshot", "fields", "coalesce_ms"], &[LAST_EVENT_ID];
+    GET "/v1/watch" => watch::watch_tables,
+        Some(ReadOnly), &["tables", "after", "previous", "snapshot", "fields", "coalesce_ms"], &[LAST_EVENT_ID];
     POST "/v1/get" => read::get_rows, Some(ReadOnly), SNAPSHOT, &[];
     POST "/v1/transactions" => write::commit_transaction, Some(ReadWrite), TIMEOUT, &[IDEMPOTENCY_KEY];
     POST "/v1/resolve" => write::resolve_outcome, Some(ReadWrite), TIMEOUT, &[];

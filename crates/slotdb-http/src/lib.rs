@@ -9,6 +9,7 @@ mod body_queue;
 mod budget;
 mod call;
 mod callers;
+mod connection_permit;
 mod context;
 mod endpoints;
 mod error;

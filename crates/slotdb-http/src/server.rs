@@ -29,6 +29,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::callers::Callers;
+use crate::connection_permit::{ConnectionPermit, WatchLimit, read_memory_bytes};
 use crate::context::Context;
 use crate::endpoints::create_router;
 use crate::error::ApiError;
@@ -48,9 +49,11 @@ const MONITORING_PATHS: [&str; 3] = ["/healthz", "/readyz", "/metrics"];
 pub struct HttpOptions {
     /// Any address but a loopback one requires a node with TLS and tokens.
     pub listen_address: SocketAddr,
-    /// Watches may use a quarter of them. A further connection gets one response, which is 503
+    /// Watches do not count. A further connection gets one response, which is 503
     /// except for health checks and metrics. So does one past the process's [`DescriptorBudget`].
     pub max_connections: usize,
+    /// Each watch counts as 64 KiB. The default is a quarter of the machine's or the container's memory.
+    pub max_watch_bytes: usize,
     /// The limit for request bodies in memory, and the same limit for unsent results and for undecided
     /// writes. One caller may use three quarters of each.
     pub max_buffered_bytes: usize,
@@ -66,6 +69,7 @@ impl HttpOptions {
         Self {
             listen_address,
             max_connections: 4096,
+            max_watch_bytes: read_memory_bytes() / 4,
             max_buffered_bytes: 256 << 20,
             stall_timeout: Duration::from_secs(30),
             keep_alive_interval: Duration::from_secs(15),
@@ -76,6 +80,8 @@ impl HttpOptions {
 /// Names the limit that a connection exceeds.
 #[derive(Clone)]
 struct ReachedLimit(String);
+
+type Admission = Result<ConnectionPermit, ReachedLimit>;
 
 /// Dropping it stops the server without waiting for requests in progress.
 pub struct HttpServer {
@@ -100,7 +106,7 @@ impl HttpServer {
             node,
             stall_timeout: options.stall_timeout,
             keep_alive_interval: options.keep_alive_interval,
-            watches: Arc::new(Semaphore::new(max_connections / 4)),
+            watches: WatchLimit::new(options.max_watch_bytes),
             shutdown: shutdown.clone(),
         });
         let accept_loop = accept_connections(context, listener, max_connections, tasks.clone());
@@ -141,7 +147,8 @@ async fn accept_connections(context: Arc<Context>, listener: TcpListener, max_co
         let permit = connections.clone().try_acquire_owned().map_err(|_| format!("{max_connections} HTTP connections"));
         let permits =
             permit.and_then(|permit| Ok((permit, descriptors.try_admit_http().map_err(|error| error.to_string())?)));
-        if let Err(limit) = permits {
+        let Ok((permit, descriptor)) = permits else {
+            let limit = permits.err().unwrap_or_default();
             context.metrics.refused_connections.inc();
             overflow_tasks.retain(|task| !task.is_finished());
             if overflow_tasks.len() == descriptors.http_overflow_count
@@ -153,16 +160,16 @@ async fn accept_connections(context: Arc<Context>, listener: TcpListener, max_co
             }
             let (context, router) = (context.clone(), overflow_router.clone());
             overflow_tasks.push_back(
-                tasks.spawn(async move { serve_socket(&context, router, Some(ReachedLimit(limit)), stream).await }),
+                tasks.spawn(async move { serve_socket(&context, router, Err(ReachedLimit(limit)), stream).await }),
             );
             continue;
-        }
+        };
         let (context, router) = (context.clone(), router.clone());
         tasks.spawn(async move {
             context.metrics.open_connections.inc();
-            serve_socket(&context, router, None, stream).await;
+            serve_socket(&context, router, Ok(ConnectionPermit::new(permit)), stream).await;
             context.metrics.open_connections.dec();
-            drop(permits);
+            drop(descriptor);
         });
     }
 }
@@ -181,9 +188,9 @@ async fn answer_overflow_request(
     response
 }
 
-async fn serve_socket(context: &Context, router: Router, reached_limit: Option<ReachedLimit>, stream: TcpStream) {
+async fn serve_socket(context: &Context, router: Router, admission: Admission, stream: TcpStream) {
     let _ = stream.set_nodelay(true);
-    let caller = (stream.peer_addr().ok().map(|address| address.ip()), reached_limit);
+    let caller = (stream.peer_addr().ok().map(|address| address.ip()), admission);
     // Below TLS, whose writes can stay pending although the socket has taken bytes.
     let mut stream = TimeoutStream::new(EagerWriteStream(stream));
     stream.set_write_timeout(Some(context.stall_timeout));
@@ -202,14 +209,15 @@ async fn serve_socket(context: &Context, router: Router, reached_limit: Option<R
 async fn serve_stream(
     context: &Context,
     router: Router,
-    (source_address, reached_limit): (Option<IpAddr>, Option<ReachedLimit>),
+    (source_address, admission): (Option<IpAddr>, Admission),
     stream: impl AsyncRead + AsyncWrite + Send + 'static,
 ) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(source_address);
-        if let Some(reached_limit) = &reached_limit {
-            request.extensions_mut().insert(reached_limit.clone());
+        match admission.clone() {
+            Ok(permit) => _ = request.extensions_mut().insert(permit),
+            Err(reached_limit) => _ = request.extensions_mut().insert(reached_limit),
         }
         let logged_request = LoggedRequest::new(request.headers(), source_address);
         router.call(request).map_ok(|mut response| {

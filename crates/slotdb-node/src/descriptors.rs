@@ -94,6 +94,11 @@ impl DescriptorBudget {
         }
     }
 
+    /// Watches leave an eighth of the HTTP connections to other requests.
+    pub fn get_http_watch_count(&self) -> usize {
+        self.get_count_per_protocol() - self.get_count_per_protocol() / 8
+    }
+
     /// Clients and HTTP callers each leave the other an eighth of their common share.
     fn get_count_per_protocol(&self) -> usize {
         self.caller_count - self.caller_count / 8

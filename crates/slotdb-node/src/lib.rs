@@ -2,7 +2,7 @@
 //!
 //! Layers: `handle` starts and stops a node. `connections` frames, validates and admits network
 //! input. `reactor` is the thread that owns [`slotdb_cluster::Node`] and turns its outputs into
-//! tasks. `reads` executes reads. `checkpoints` connects it to the storage engine. Below them,
+//! tasks. `reads` executes reads, and `watches` pushes changes. `checkpoints` connects it to the storage engine. Below them,
 //! `context` holds what their tasks share: `inputs`, `clients` and `read_executor`.
 
 mod budget;
@@ -28,6 +28,7 @@ pub mod security;
 mod statistics;
 mod store_access;
 mod warming;
+mod watches;
 mod zonal;
 
 pub use clients::LATENCY_BUCKETS_SECONDS;

@@ -10,7 +10,7 @@ mod value;
 
 pub use api::{
     Conflicts, Count, CursorPage, Database, DuplicateGroup, IndexDefinition, IndexViolations, InsertReceipt,
-    KeyVerdict, KeyedRun, Lookup, Page, Pages, ReadWriteTransaction, Scan, TransactionBuilder, Verdict, Watch,
+    KeyVerdict, KeyedRun, Lookup, Page, Pages, ReadWriteTransaction, Scan, TransactionBuilder, Verdict, View, Watch,
     WatchItem, WatchOptions, WriteReport, create_deleted_range, create_field_updates, create_key_range,
 };
 pub use runtime::ConnectOptions;
@@ -29,8 +29,8 @@ pub use slotdb_format::model::{
 pub use slotdb_format::time::Timestamp;
 pub use slotdb_format::wire::{
     AccessCounts, Cause, ClientActivity, ClientUsage, DenialCode, DurationHistogram, FlowStatus, NodeRole,
-    NodeStatistics, NodeStatus, RecentActivity, StoreOperationStatistics, StoredSizes, WriteLimit, WriteStages,
-    ZonalBucketStatus, ZonalNodeStatus,
+    NodeStatistics, NodeStatus, RecentActivity, StoreOperationStatistics, StoredSizes, WatchStatistics, WriteLimit,
+    WriteStages, ZonalBucketStatus, ZonalNodeStatus,
 };
 pub use slotdb_format::{limits, model};
 #[cfg(feature = "embedded")]

@@ -110,7 +110,9 @@ fn evaluate_request(request: &ClientRequest) {
         {
             drop(create_state(Some(submission)))
         }
-        ClientRequest::Read { request, .. } if request.validate().is_ok() => {
+        ClientRequest::Read { request, .. } | ClientRequest::OpenWatch { request, .. }
+            if request.validate().is_ok() =>
+        {
             let snapshot = create_state(None).get_snapshot();
             // Either may be an error, for example for an unknown table.
             let _result = match &request.query {

@@ -64,6 +64,7 @@ class BoxOffice:
     def __init__(self, database: slotdb.AsyncDatabase, event: Event) -> None:
         self.event = event
         self._database = database
+        self._inventory = database.view("inventory", prefix=event.event_id)
         self._seat_keys = {format_seat(key): key for key in event.list_seat_keys()}
 
     async def create_schema(self) -> None:
@@ -142,7 +143,7 @@ class BoxOffice:
     async def list_holds(self, customer: str) -> list[Hold]:
         """The customer's active holds."""
         holds: dict[str, Hold] = {}
-        for row in (await self._database.scan("inventory", prefix=self.event.event_id)).rows:
+        for row in (await self._inventory.read_rows()).rows:
             if row.value.get("customer") == customer and (hold_id := row.value.get("hold_id")):
                 holds.setdefault(hold_id, Hold(hold_id, row.value["hold_digest"], [])).seats.append(
                     format_seat(row.key)
@@ -151,7 +152,7 @@ class BoxOffice:
 
     async def watch_seat_map(self) -> AsyncGenerator[SeatMapUpdate]:
         """Yields a snapshot, then each later transaction. Yields an empty update when idle, as a keepalive."""
-        page = await self._database.scan("inventory", prefix=self.event.event_id)
+        page = await self._inventory.read_rows()
         snapshot = create_seat_map_update(page.rows)
         snapshot.setdefault("general_admission_sold_count", 0)
         snapshot["event_id"] = self.event.event_id

@@ -1,8 +1,8 @@
 """Client for slotdb, a transactional database on object storage. Start with `Database` or `AsyncDatabase`."""
 
 from . import _native
-from ._asyncio import AsyncDatabase, AsyncReadWriteTransaction, AsyncTransactionBuilder, AsyncWatch
-from ._blocking import Database, ReadWriteTransaction, TransactionBuilder, Watch
+from ._asyncio import AsyncDatabase, AsyncReadWriteTransaction, AsyncTransactionBuilder, AsyncView, AsyncWatch
+from ._blocking import Database, ReadWriteTransaction, TransactionBuilder, View, Watch
 from ._errors import Error, InvalidInputError, OutcomeUnknownError, RefusedError
 from ._types import (
     Change,
@@ -33,6 +33,7 @@ __all__ = [
     "AsyncDatabase",
     "AsyncReadWriteTransaction",
     "AsyncTransactionBuilder",
+    "AsyncView",
     "AsyncWatch",
     "Change",
     "ChangeSet",
@@ -61,5 +62,6 @@ __all__ = [
     "TableInfo",
     "TransactionBuilder",
     "Verdict",
+    "View",
     "Watch",
 ]

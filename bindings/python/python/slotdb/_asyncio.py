@@ -47,7 +47,7 @@ class _ReadIterator(AsyncIterator[T]):
         return item
 
     async def aclose(self) -> None:
-        """For `contextlib.aclosing`. Nodes keep nothing for a scan or a watch."""
+        """For `contextlib.aclosing`. A watch ends on its node when it is garbage-collected."""
 
 
 class AsyncTransactionBuilder(BaseTransactionBuilder):
@@ -72,6 +72,14 @@ class AsyncWatch(BaseWatch):
 
     def __aiter__(self) -> AsyncIterator[ChangeSet]:
         return _ReadIterator(self.read_change_set)
+
+
+class AsyncView:
+    def __init__(self, native: _native.View) -> None:
+        self._native = native
+
+    async def read_rows(self) -> Page:
+        return await self._native.read_rows()
 
 
 class AsyncDatabase(BaseDatabase):
@@ -134,8 +142,21 @@ class AsyncDatabase(BaseDatabase):
     async def split_ranges(self, table: str, parts: int, **options: Unpack[ScanOptions]) -> list[ScanOptions]:
         return split_options(options, await self._native.find_split_keys(table, parts, options))
 
-    def watch(self, table: WatchedTables, *, after: int, prefix: Key = (), previous: bool = False) -> AsyncWatch:
-        return AsyncWatch(self._create_watch(table, after, prefix, previous))
+    def watch(
+        self,
+        table: WatchedTables,
+        *,
+        after: int | None = None,
+        snapshot: bool = False,
+        prefix: Key = (),
+        previous: bool = False,
+        fields: Sequence[str] | None = None,
+        coalesce: float | None = None,
+    ) -> AsyncWatch:
+        return AsyncWatch(self._create_watch(table, after, snapshot, prefix, previous, fields, coalesce))
+
+    def view(self, table: str, *, prefix: Key = (), fields: Sequence[str] | None = None) -> AsyncView:
+        return AsyncView(self._native.view(table, prefix, fields))
 
     async def resolve_intent(self, intent_id: str) -> Verdict:
         return await self._native.resolve_intent(intent_id)

@@ -43,6 +43,7 @@ class BaseDatabase:
         tls_server_name: str | None = None,
         database_id: str | None = None,
         discover_nodes: bool = True,
+        application_name: str | None = None,
         **options: Unpack[Options],
     ) -> None:
         """Creates a client, which connects on its first request.
@@ -51,11 +52,14 @@ class BaseDatabase:
         `ca_certificate` is the path of a PEM file and enables TLS. `timeout` is in seconds.
         With `database_id`, only nodes of that database are used; otherwise all addresses must serve the same one.
         With `discover_nodes`, the other nodes of the cluster are used while no given address answers.
+        `application_name` names the client in `slotdb status` and the metrics.
         """
         if isinstance(addresses, str):
             addresses = [address.strip() for address in addresses.split(",")]
         pem = None if ca_certificate is None else Path(ca_certificate).read_bytes()
-        native = _native.Database(list(addresses), token, pem, tls_server_name, database_id, discover_nodes)
+        native = _native.Database(
+            list(addresses), token, pem, tls_server_name, database_id, discover_nodes, application_name
+        )
         self._native = native.with_options(**options)
 
     def with_options(self, **options: Unpack[Options]) -> Self:
@@ -73,10 +77,21 @@ class BaseDatabase:
         """Makes every later `strong` and `local` read of this client see at least `position`."""
         self._native.advance_last_position(position)
 
-    def _create_watch(self, table: WatchedTables, after: int, prefix: Key, previous: bool) -> _native.Watch:
+    def _create_watch(
+        self,
+        table: WatchedTables,
+        after: int | None,
+        snapshot: bool,
+        prefix: Key,
+        previous: bool,
+        fields: Sequence[str] | None,
+        coalesce: float | None,
+    ) -> _native.Watch:
+        if snapshot == (after is not None):
+            raise InvalidInputError("a watch needs either after or snapshot=True")
         tables = [table] if isinstance(table, str) else table
         prefixes = [(element, prefix) if isinstance(element, str) else element for element in tables]
-        return self._native.watch(prefixes, after, previous)
+        return self._native.watch(prefixes, after, previous, fields, coalesce)
 
 
 class BaseTransactionBuilder:

@@ -61,6 +61,15 @@ class Watch(BaseWatch):
         return self._native.create_iterator(None)
 
 
+class View:
+    def __init__(self, native: _native.View) -> None:
+        self._native = native
+
+    def read_rows(self) -> Page:
+        """Returns what a `local` scan could return now. It sends nothing while the copy is current."""
+        return self._native.read_rows().wait()
+
+
 class Database(BaseDatabase):
     """A client. It may be created before a fork: each process gets its own writer id and connection."""
 
@@ -128,12 +137,28 @@ class Database(BaseDatabase):
         """Divides a scan into at most `parts` of about equal size. Each is `options` with its own `start` and `end`."""
         return split_options(options, self._native.find_split_keys(table, parts, options).wait())
 
-    def watch(self, table: WatchedTables, *, after: int, prefix: Key = (), previous: bool = False) -> Watch:
+    def watch(
+        self,
+        table: WatchedTables,
+        *,
+        after: int | None = None,
+        snapshot: bool = False,
+        prefix: Key = (),
+        previous: bool = False,
+        fields: Sequence[str] | None = None,
+        coalesce: float | None = None,
+    ) -> Watch:
         """Follows the changes of one or several tables, starting after the position `after`.
 
         `prefix` applies to each table that has none of its own. With `previous`, a change has the row before it.
+        With `snapshot` in place of `after`, the first change set has every row. With `coalesce`, a change set comes at
+        most once in that many seconds, and has the last change of each row.
         """
-        return Watch(self._create_watch(table, after, prefix, previous))
+        return Watch(self._create_watch(table, after, snapshot, prefix, previous, fields, coalesce))
+
+    def view(self, table: str, *, prefix: Key = (), fields: Sequence[str] | None = None) -> View:
+        """Returns a local copy of the rows under `prefix`, which one watch keeps current from its first read on."""
+        return View(self._native.view(table, prefix, fields))
 
     def resolve_intent(self, intent_id: str) -> Verdict:
         """Returns the verdict of a write whose outcome was unknown, or aborts it for good."""

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
+use slotdb::WatchOptions;
 use slotdb::json::{JsonBound, JsonChangeSet, JsonConflict, JsonKey, JsonRow, JsonWatchRanges, select_fields};
 use slotdb::model::Query;
 use slotdb::{Consistency, Count, CursorPage, Database, FieldFilter, KeyRange, Position, Scan};
@@ -133,6 +134,15 @@ pub struct WatchArgs {
     /// Start with the first transaction after this position [default: the current position].
     #[arg(long, value_name = "POSITION")]
     after: Option<u64>,
+    /// First print every row, as one transaction.
+    #[arg(long, conflicts_with = "after")]
+    snapshot: bool,
+    /// Print only this field of each value. It can be repeated.
+    #[arg(long = "field", value_name = "PATH")]
+    fields: Option<Vec<String>>,
+    /// Print at most this often, with the last change of each row.
+    #[arg(long, value_name = "MS")]
+    coalesce_ms: Option<u64>,
     /// Stop after this many transactions.
     #[arg(long, value_name = "COUNT")]
     limit: Option<u64>,
@@ -215,14 +225,19 @@ pub async fn scan_rows(args: ScanArgs, database: &Database, printer: &mut Printe
 }
 
 pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
-    let start = WatchStart::read(database, args.after.map(Position)).await?;
+    let start = WatchStart::read(database, args.after.or(args.snapshot.then_some(0)).map(Position)).await?;
     let printed_position = Arc::new(AtomicU64::new(start.committed_position.0));
     let mut stop_signal = register_stop_signals(printed_position.clone())?;
     let (names_tables, range) = (args.names.len() != 1, args.range.into_range(false));
     let options = args.tables.map(|tables| tables.0).unwrap_or_default().include_previous(args.previous);
     let options = args.names.iter().fold(options, |options, name| options.table(name, range.clone()));
+    let options = args.fields.into_iter().fold(options, WatchOptions::fields);
+    let options = args.coalesce_ms.map(Duration::from_millis).into_iter().fold(options, WatchOptions::coalesce);
     let names = Vec::from_iter(options.get_ranges().iter().map(|(name, _)| &**name)).join(", ");
-    eprintln!("watching table {names} after position {}", start.get_expected_position());
+    match args.snapshot {
+        true => eprintln!("watching table {names} from a snapshot"),
+        false => eprintln!("watching table {names} after position {}", start.get_expected_position()),
+    }
     if args.limit == Some(0) {
         return Ok(ExitCode::SUCCESS);
     }
@@ -238,8 +253,10 @@ pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut P
         print_message(format!("a write in flight was discarded; watching table {names} after position {after}"));
     }
     printed_position.store(after.0, Relaxed);
-    let mut watch = database.watch_tables(options, after);
-    for _ in 0..args.limit.unwrap_or(u64::MAX) {
+    let mut watch =
+        if args.snapshot { database.watch_from_snapshot(options) } else { database.watch_tables(options, after) };
+    for index in 0..args.limit.unwrap_or(u64::MAX) {
+        let start_position = watch.get_resume_position().0;
         let result = tokio::select! {
             biased;
             exit_status = &mut stop_signal => {
@@ -251,9 +268,11 @@ pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut P
         let change_set = result.with_context(|| describe_stop(watch.get_resume_position().0))?;
         let position = change_set.position.0;
         // Any earlier position may have left the history while the range had no change.
-        printed_position.store(position - 1, Relaxed);
+        let is_one_transaction = args.coalesce_ms.is_none() && !(args.snapshot && index == 0);
+        let resume_position = if is_one_transaction { position - 1 } else { start_position };
+        printed_position.store(resume_position, Relaxed);
         let result = printer.print_object(&JsonChangeSet::new(change_set, names_tables), format_change_set);
-        result.and_then(|()| printer.flush()).inspect_err(|_| print_message(describe_stop(position - 1)))?;
+        result.and_then(|()| printer.flush()).inspect_err(|_| print_message(describe_stop(resume_position)))?;
         printed_position.store(position, Relaxed);
     }
     Ok(ExitCode::SUCCESS)

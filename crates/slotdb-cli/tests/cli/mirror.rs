@@ -276,3 +276,20 @@ fn deleted_mirror_confirms_no_position() {
     let position = put_row(&node, &["seats", "2", "20"]);
     assert!(matches!(regions.wait_until_mirrored(&node, &position, 2), Err(Error::Refused(_))));
 }
+
+#[test]
+fn mirror_node_keeps_a_watch_open_but_gives_no_lease_for_a_view() {
+    let (regions, primary) = Regions::start();
+    let mirror = regions.start_mirror_node();
+    let runtime = &regions.west.runtime;
+    let database = runtime.block_on(Database::connect([mirror.addresses.clone()])).unwrap();
+    let mut watch = database
+        .with_consistency(slotdb::Consistency::Stale)
+        .watch_from_snapshot(slotdb::WatchOptions::new().table("seats", slotdb::KeyRange::all()));
+    runtime.block_on(watch.next_change_set()).unwrap();
+    let position = put_row(&primary, &["seats", "2", "20"]);
+    assert_eq!(runtime.block_on(watch.next_change_set()).unwrap().position.0, position);
+    let local = database.with_consistency(slotdb::Consistency::Local);
+    let progress = runtime.block_on(local.query(slotdb::model::Query::WatchProgress)).unwrap().result;
+    assert!(matches!(progress, slotdb::model::QueryResult::WatchProgress { fresh_duration: None, .. }), "{progress:?}");
+}

@@ -142,7 +142,7 @@ fn list_table_requests(table: &str, position: Position) -> Vec<(Request, &'stati
     let increment = MutationKind::Increment { path: "n".into(), delta: 1, floor: None, ceiling: None };
     let deletion = slotdb::model::RangeDeletion { range: KeyRange::between(5, 6), limit: None };
     let ranges = vec![(table.into(), range.clone())];
-    let watch = WatchQuery { ranges, after: position, skipped_count: 0, include_previous: true };
+    let watch = WatchQuery { ranges, after: position, skipped_count: 0, include_previous: true, fields: None };
     let mutations = vec![slotdb::model::Mutation { table: table.into(), key: 1.into(), kind: MutationKind::Delete }];
     let attempt = Transaction { checks: Vec::new(), mutations, idempotency_key: Some(format!("attempt {table}")) };
     let (inserters, updaters, deleters) = ("insert write resolve", "update write resolve", "delete write resolve");

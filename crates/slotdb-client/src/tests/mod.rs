@@ -74,6 +74,9 @@ impl Scenario {
                 }
                 ClientOutput::Disconnect(connection_id) => self.disconnected_ids.push(connection_id),
                 ClientOutput::Folded { .. } | ClientOutput::Reissued { .. } => {}
+                output @ (ClientOutput::WatchPage { .. } | ClientOutput::WatchProgress { .. }) => {
+                    panic!("no test here opens a watch: {output:?}")
+                }
             }
         }
         assert!(self.client.get_deadline() > self.now, "the driver would spin");

@@ -147,13 +147,20 @@ impl Node {
             }
             ClientRequest::Read { request_id, request } => {
                 let arrival = (instant, &self.clock);
-                self.reads.handle_read(arrival, connection_id, request_id, request, replica, effects);
+                self.reads.handle_read(arrival, (connection_id, request_id), request, None, replica, effects);
             }
+            ClientRequest::OpenWatch { request_id, request, window_bytes } => {
+                let (arrival, id) = ((instant, &self.clock), (connection_id, request_id));
+                self.reads.handle_read(arrival, id, request, Some(window_bytes), replica, effects);
+            }
+            ClientRequest::CloseWatch { request_id } => self.reads.close_watch(connection_id, request_id),
             ClientRequest::Status { request_id } => {
                 let status = Box::new(self.get_status(now));
                 self.effects.respond(connection_id, ClientResponse::Status { request_id, status });
             }
-            ClientRequest::ZonalStatus { .. } | ClientRequest::Statistics { .. } => {
+            ClientRequest::ZonalStatus { .. }
+            | ClientRequest::Statistics { .. }
+            | ClientRequest::SetApplicationName(_) => {
                 unreachable!("the driver answers it")
             }
             ClientRequest::Subscribe { is_movable } => self.advisor.add_subscriber(connection_id, is_movable, effects),

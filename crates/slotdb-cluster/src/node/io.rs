@@ -14,7 +14,7 @@ use slotdb_txn::{Checkpoint, LoadRequest, LoadedRecords, SealedLayer};
 
 use crate::ingress::write_runs::{CommittedRun, ReceivedSubmission};
 use crate::wire::PeerMessage;
-use crate::{DecodeJob, DecodeResult, ReadJob, ReadRetry, VerdictJob};
+use crate::{DecodeJob, DecodeResult, ReadJob, ReadRetry, VerdictJob, WatchUpdate};
 
 /// Matches the completion of a store request or a load, or the report of a scheduler, to its start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -144,6 +144,8 @@ pub enum Output {
     Decode(DecodeJob),
     /// Run [`ReadJob::execute`] off the node's thread and act on its [`crate::ReadOutcome`].
     ExecuteRead(Box<ReadJob>),
+    /// Give it to the node's [`crate::WatchHub`], in order, and run that off the node's thread.
+    UpdateWatches(Box<WatchUpdate>),
     /// Once the connection has room for a row, run [`VerdictJob::execute`] off the node's thread and send its result.
     CompleteVerdict(Box<VerdictJob>),
     /// The read needs history that is no longer in memory: `AtPosition`, `AtTime` or `Changes`.

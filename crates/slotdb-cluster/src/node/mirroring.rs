@@ -207,9 +207,10 @@ impl Node {
     fn find_mirror_refusal(&self, now: Instant, input: &Input) -> Option<Refusal> {
         let is_mirror = self.mirroring.follower.is_some();
         let cause = match input {
-            Input::Client { request: ClientRequest::Read { request, .. }, .. } => {
-                (is_mirror && needs_primary(request)).then(|| SERVING_MIRROR.to_owned())?
-            }
+            Input::Client {
+                request: ClientRequest::Read { request, .. } | ClientRequest::OpenWatch { request, .. },
+                ..
+            } => (is_mirror && needs_primary(request)).then(|| SERVING_MIRROR.to_owned())?,
             Input::Client { .. } | Input::Submit { .. } if is_mirror => SERVING_MIRROR.to_owned(),
             Input::Client { .. } | Input::Submit { .. } => {
                 let link = self.mirroring.link.as_ref()?;
@@ -267,8 +268,8 @@ fn needs_primary(request: &ReadRequest) -> bool {
     let is_of_bucket = matches!(request.query, Query::Retention | Query::KeyErasure { .. });
     let is_of_past =
         matches!(request.consistency, Consistency::Stale | Consistency::AtPosition(_) | Consistency::AtTime(_));
-    matches!(request.query, Query::IsDecided { .. })
-        || !(is_of_bucket || is_of_past || request.query.get_watch_position().is_some())
+    let is_of_watch = request.query.get_watch_position().is_some() || request.query == Query::WatchProgress;
+    matches!(request.query, Query::IsDecided { .. }) || !(is_of_bucket || is_of_past || is_of_watch)
 }
 
 fn is_mirror_change(input: &Input) -> bool {

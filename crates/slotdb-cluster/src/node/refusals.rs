@@ -69,7 +69,10 @@ impl Node {
                     self.effects.respond(*connection_id, refuse_submission(submission.get_id()));
                 }
             }
-            &Input::Client { connection_id, request: ClientRequest::Read { request_id, .. } } => {
+            &Input::Client {
+                connection_id,
+                request: ClientRequest::Read { request_id, .. } | ClientRequest::OpenWatch { request_id, .. },
+            } => {
                 self.effects.respond(connection_id, ClientResponse::Read { request_id, result: Err(refusal.into()) });
             }
             Input::RetryRead(read) => self.effects.respond(read.connection_id, read.to_response(Err(refusal.into()))),
@@ -88,6 +91,7 @@ impl Node {
     }
 
     pub(super) fn refuse_waiting_reads(&mut self) {
+        self.reads.reset_watches((self.ran_at, &self.clock), &self.replica, &mut self.effects);
         for read in self.reads.take_waiting() {
             self.refuse_input(&Input::RetryRead(Box::new(read)));
         }

@@ -14,13 +14,13 @@ pub(crate) mod purge_check;
 pub(crate) mod read_job;
 pub(crate) mod read_view;
 pub(crate) mod verdict_job;
-pub(crate) mod watch_filter;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, KeyspaceId, Position, RequestId};
-use slotdb_format::log::LogHead;
+use slotdb_format::limits::MAX_WATCH_WAIT;
+use slotdb_format::log::{EpochMode, LogHead};
 use slotdb_format::model::{Consistency, InvalidInput, Query, QueryResult, ReadRequest, ReadResponse, WrittenHead};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::stored::clock_log::ReadTimeError;
@@ -35,11 +35,10 @@ use crate::ingress::pacing::scale_to_commit_latency;
 use crate::node::effects::Effects;
 use crate::reads::purge_check::PurgeCheck;
 use crate::reads::read_view::is_index_rebuilding;
-use crate::reads::watch_filter::WatchFilter;
+use crate::watches::WatchStream;
+use crate::watches::update::WatchPublisher;
 use crate::wire::{Barrier, BarrierKeys, PeerMessage};
 
-/// A watch without changes returns empty after this long.
-const MAX_WATCH_WAIT: Duration = Duration::from_secs(1);
 /// A read as of a time further ahead of log time than this is invalid. It covers the skew of a client's clock.
 const MAX_TIME_LEAD: Duration = Duration::from_secs(5);
 const BARRIER_INTERVAL: Duration = Duration::from_millis(3);
@@ -50,6 +49,7 @@ const MAX_WAITING_READS: usize = 65_536;
 enum Plan {
     Wait(&'static str),
     Execute(Snapshot),
+    OpenWatch,
     ReadHistory,
     Respond(QueryResult),
     Reject(InvalidInput),
@@ -66,8 +66,7 @@ pub(super) struct Reads {
     oldest_barrier_read_at: Option<Instant>,
     /// When `waiting` was last examined, and the position then. `None` forces a scan.
     last_scan: Option<(Instant, Position)>,
-    /// The waiting watches have seen the log up to here.
-    watched_position: Position,
+    watches: WatchPublisher,
     /// The latest log time that is due and that a read waits for, until the leader is told.
     awaited_time: Option<Timestamp>,
     advance_requested_at: Instant,
@@ -78,12 +77,13 @@ pub(super) struct Reads {
 }
 
 impl Reads {
+    /// `window_bytes` is that of a `ClientRequest::OpenWatch`.
     pub fn handle_read(
         &mut self,
         (now, clock): (Instant, &LogClock),
-        connection_id: ConnectionId,
-        request_id: RequestId,
+        (connection_id, request_id): (ConnectionId, RequestId),
         request: ReadRequest,
+        window_bytes: Option<u32>,
         replica: &Replica,
         effects: &mut Effects,
     ) {
@@ -98,6 +98,7 @@ impl Reads {
         };
         let read = ReadRetry {
             needs_barrier,
+            stream: window_bytes.map(|bytes| WatchStream { window_bytes: bytes as usize, is_live: false }),
             ..ReadRetry::new(connection_id, request_id, request, (now, clock.get_time(now)))
         };
         if needs_barrier {
@@ -120,18 +121,14 @@ impl Reads {
         read.received_log_time = log_time.add_offset_ms(-(wait.as_millis() as i64));
         let may_wait = wait < get_max_wait(&read);
         let checkpoint_position = replica.state.get_checkpoint().cursor.head.position;
-        let plan = match (plan_read((now, clock), &read, may_wait, replica), read.missed_position) {
-            (Plan::Execute(_), Some(position)) if position >= checkpoint_position => {
+        let plan = match (plan_read((now, clock), &read, replica), read.missed_position) {
+            (Plan::Execute(_) | Plan::OpenWatch, Some(position)) if position >= checkpoint_position => {
                 self.needs_checkpoint = true;
                 Plan::Wait(
                     "a segment with one of the values is missing, and it has found no checkpoint with that value",
                 )
             }
-            (Plan::Execute(_), Some(_))
-                if read.request.query.get_watch_position().is_some_and(|after| after < checkpoint_position) =>
-            {
-                Plan::ReadHistory
-            }
+            (Plan::OpenWatch, Some(_)) if read.get_watch_position() < checkpoint_position => Plan::ReadHistory,
             (plan, _) => plan,
         };
         match plan {
@@ -155,13 +152,22 @@ impl Reads {
                 effects
                     .respond(read.connection_id, read.to_response(Err(Refusal::Unavailable(reason.to_owned()).into())));
             }
-            Plan::Execute(snapshot) => {
-                let batches = match read.request.query.get_watch_position() {
-                    Some(after) => replica.iter_batches_after(after).into_iter().flatten().cloned().collect(),
-                    None => Vec::new(),
-                };
-                effects.push(Output::ExecuteRead(Box::new(ReadJob { read, snapshot, batches, may_wait })));
+            Plan::Execute(_)
+                if read.request.query == Query::WatchProgress && read.request.consistency == Consistency::Local =>
+            {
+                let fresh_until = replica.get_fresh_until().unwrap_or_default().max(read.received_at);
+                let is_primary = replica.get_cursor().get_role().mode == EpochMode::Async;
+                let (fresh_duration, overdue_time) =
+                    (is_primary.then(|| fresh_until - read.received_at), read.get_overdue_time());
+                self.watches
+                    .requests
+                    .progress_reads
+                    .push((read, QueryResult::WatchProgress { fresh_duration, overdue_time }));
             }
+            Plan::Execute(snapshot) => {
+                effects.push(Output::ExecuteRead(Box::new(ReadJob { read, snapshot, batches: Vec::new() })));
+            }
+            Plan::OpenWatch => self.watches.requests.opened.push(ReadRetry { needs_barrier: false, ..read }),
             Plan::Respond(result) => {
                 let LogHead { position, time, .. } = replica.get_cursor().head;
                 effects.respond(read.connection_id, read.to_response(Ok(ReadResponse { position, time, result })));
@@ -187,9 +193,20 @@ impl Reads {
 
     /// The next scan discards the waiting reads of `connection_id`, which no longer count against any budget.
     pub fn handle_closed(&mut self, connection_id: ConnectionId) {
+        self.watches.requests.closed.push((connection_id, None));
         if !self.waiting.is_empty() {
             self.closed_connections.insert(connection_id);
         }
+    }
+
+    pub fn close_watch(&mut self, connection_id: ConnectionId, request_id: RequestId) {
+        self.watches.requests.closed.push((connection_id, Some(request_id)));
+    }
+
+    /// Makes the hub give up its watches, which then reach the node again.
+    pub fn reset_watches(&mut self, (now, clock): (Instant, &LogClock), replica: &Replica, effects: &mut Effects) {
+        self.watches.requests.is_reset = true;
+        self.watches.publish_update((now, clock.get_time(now)), replica, effects);
     }
 
     pub fn take_waiting(&mut self) -> Vec<ReadRetry> {
@@ -267,17 +284,20 @@ impl Reads {
     }
 
     pub fn run_due_work(&mut self, (now, clock): (Instant, &LogClock), replica: &Replica, effects: &mut Effects) {
+        self.scan_waiting((now, clock), replica, effects);
+        self.watches.publish_update((now, clock.get_time(now)), replica, effects);
+    }
+
+    fn scan_waiting(&mut self, (now, clock): (Instant, &LogClock), replica: &Replica, effects: &mut Effects) {
         let position = replica.state.get_position();
         if self.last_scan.is_some_and(|(scanned_at, scanned)| scanned == position && now - scanned_at < SCAN_INTERVAL) {
             return;
         }
         self.last_scan = Some((now, position));
-        let mut watch_filter = WatchFilter::new(replica, std::mem::replace(&mut self.watched_position, position));
         let closed_connections = std::mem::take(&mut self.closed_connections);
         self.waiting.retain(|read| !closed_connections.contains(&read.connection_id));
         let capacity = self.waiting.len();
-        for mut read in std::mem::replace(&mut self.waiting, Vec::with_capacity(capacity)) {
-            watch_filter.advance_watch(&mut read.request.query);
+        for read in std::mem::replace(&mut self.waiting, Vec::with_capacity(capacity)) {
             self.handle_retry((now, clock), read, replica, effects);
         }
         self.oldest_barrier_read_at =
@@ -327,7 +347,7 @@ fn find_page_keyspace(request: &ReadRequest, state: &State) -> Option<KeyspaceId
     }
 }
 
-fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: bool, replica: &Replica) -> Plan {
+fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, replica: &Replica) -> Plan {
     const BEHIND: &str = "it has not reached the requested position";
     const STALE: &str = "it cannot confirm that its state is current";
     let (state, request) = (&replica.state, &read.request);
@@ -343,8 +363,7 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
     };
     if let Some(after) = request.query.get_watch_position() {
         let position = state.get_position();
-        let lacks_previous_rows = matches!(&request.query, Query::Watch(watch) if watch.include_previous)
-            && after < state.get_checkpoint().cursor.head.position;
+        let lacks_previous_rows = read.lacks_previous_rows(state.get_checkpoint().cursor.head.position);
         let purge = if after < position { check_purge(after) } else { PurgeCheck::Excluded };
         return match replica.iter_batches_after(after) {
             _ if position < request.min_position => Plan::Wait(BEHIND),
@@ -353,14 +372,14 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
                 "position {after} is past the end of the log, position {position}; it may be from another database"
             ))),
             _ if purge == PurgeCheck::Unknown => Plan::Wait(STALE),
-            Some(_) if !lacks_previous_rows && purge == PurgeCheck::Excluded => Plan::Execute(state.get_snapshot()),
+            Some(_) if !lacks_previous_rows && purge == PurgeCheck::Excluded => Plan::OpenWatch,
             _ if after < position => {
                 let mut tables = request.query.iter_watched_ranges().map(|(table, _)| table);
                 let error = tables.find_map(|table| state.get_catalog().get_watched_keyspace(table, after).err());
                 error.filter(|_| !is_planted(PlantedBug::HistoryPassesDrop)).map_or(Plan::ReadHistory, Plan::Reject)
             }
-            _ if may_wait || !is_fresh => Plan::Wait(STALE),
-            _ => Plan::Execute(state.get_snapshot()),
+            _ if !is_fresh => Plan::Wait(STALE),
+            _ => Plan::OpenWatch,
         };
     }
     if matches!(request.query, Query::IsDecided { intent_id } if state.is_decided_in_memory(intent_id)) {

@@ -14,6 +14,7 @@ use slotdb_format::wire::{ClientResponse, EncodedPage, EncodedResponse, Refusal,
 use slotdb_txn::{Snapshot, WrittenKeys};
 
 use crate::LocalSnapshot;
+use crate::watches::WatchStream;
 
 /// A read waits for the log rather than return a row this long after its expiry. It exceeds the
 /// staleness of a local read plus a usual commit, so reads wait only if the leader is late.
@@ -38,6 +39,7 @@ pub struct ReadRetry {
     pub(crate) written_heads: Vec<WrittenHead>,
     /// The read has missed a segment. It waits for a checkpoint after this position, which has the value.
     pub(crate) missed_position: Option<Position>,
+    pub(crate) stream: Option<WatchStream>,
     /// The driver's permits for the next [`ReadJob`] of this read. They are dropped if the read must wait.
     pub permits: Option<Box<dyn Any + Send>>,
 }
@@ -68,6 +70,7 @@ impl ReadRetry {
             skipped_keys: None,
             written_heads: Vec::new(),
             missed_position: None,
+            stream: None,
             permits: None,
         }
     }
@@ -78,7 +81,28 @@ impl ReadRetry {
             self.request.consistency,
             Consistency::AtPosition(_) | Consistency::AtTime(_) | Consistency::Stale
         );
-        !is_as_of && expires_at + MAX_EXPIRY_DELAY <= self.received_log_time
+        !is_as_of && expires_at <= self.get_overdue_time()
+    }
+
+    pub(crate) fn get_overdue_time(&self) -> Timestamp {
+        self.received_log_time.add_offset_ms(-(MAX_EXPIRY_DELAY.as_millis() as i64))
+    }
+
+    pub(crate) fn get_watch_id(&self) -> (ConnectionId, RequestId) {
+        (self.connection_id, self.request_id)
+    }
+
+    pub(crate) fn get_watch_position(&self) -> Position {
+        self.request.query.get_watch_position().expect("the read is a watch")
+    }
+
+    pub(crate) fn is_live(&self) -> bool {
+        self.stream.is_some_and(|stream| stream.is_live)
+    }
+
+    /// Whether this is a watch that needs rows from before `checkpoint_position`.
+    pub(crate) fn lacks_previous_rows(&self, checkpoint_position: Position) -> bool {
+        matches!(&self.request.query, Query::Watch(watch) if watch.include_previous && watch.after < checkpoint_position)
     }
 
     pub(crate) fn to_response(&self, result: Result<ReadResponse, RequestError>) -> ClientResponse {
@@ -89,10 +113,8 @@ impl ReadRetry {
 pub struct ReadJob {
     pub(crate) read: ReadRetry,
     pub(crate) snapshot: Snapshot,
-    /// The batches that a watch examines.
+    /// The batches after a watch's position that write in its ranges.
     pub(crate) batches: Vec<Arc<Batch>>,
-    /// Whether a watch without changes keeps waiting.
-    pub(crate) may_wait: bool,
 }
 
 pub enum ReadOutcome {
@@ -113,7 +135,7 @@ impl ReadJob {
         snapshot: LocalSnapshot,
     ) -> Self {
         let read = ReadRetry::new(connection_id, request_id, request, (snapshot.found_at, snapshot.log_time));
-        Self { read, snapshot: snapshot.snapshot, batches: Vec::new(), may_wait: false }
+        Self { read, snapshot: snapshot.snapshot, batches: Vec::new() }
     }
 
     pub fn get_connection_id(&self) -> ConnectionId {
@@ -146,7 +168,7 @@ impl ReadJob {
 
     /// Calls `reserve_bytes` with the total that the read is about to hold. If that returns `false`, the outcome is `Retry`.
     pub async fn execute_bounded(self, reserve_bytes: &mut (dyn FnMut(usize) -> bool + Send)) -> ReadOutcome {
-        let Self { mut read, snapshot, mut batches, may_wait } = self;
+        let Self { mut read, snapshot, mut batches } = self;
         if batches.iter().any(|batch| batch.entries.has_references())
             && let Err(error) = Box::pin(snapshot.inline_watched_values(&read.request.query, &mut batches)).await
         {
@@ -161,12 +183,8 @@ impl ReadJob {
         let (request_id, unfolded) = (read.request_id, &read.request.unfolded);
         let encode_response =
             |response: ReadResponse| (get_visible_until(&response), EncodedResponse::new(request_id, Ok(response)));
-        let result = match &mut read.request.query {
+        let result = match &read.request.query {
             query @ (Query::Changes { .. } | Query::Watch(_)) => match snapshot.collect_changes(query, &batches) {
-                Ok(page) if page.is_empty() && may_wait => {
-                    query.advance_watch(page.get_position());
-                    return ReadOutcome::Retry(Box::new(read));
-                }
                 Ok(page) if !reserve_bytes(page.get_byte_count()) => Err(Refusal::Overloaded.into()),
                 Ok(mut page) => {
                     let result = Box::pin(page.load_previous(&snapshot, reserve_bytes)).await;

@@ -52,6 +52,7 @@ impl ReadView {
                 | Query::Mirror { .. }
                 | Query::WrittenHeads
                 | Query::IsCommitted { .. }
+                | Query::WatchProgress
         );
         let is_local = request.consistency == Consistency::Local && !needs_node && !reads_log;
         let is_usable = self.is_fresh_at(now) && self.snapshot.get_position() >= request.min_position;

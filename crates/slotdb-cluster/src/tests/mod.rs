@@ -7,7 +7,7 @@ mod folds;
 mod late_heartbeats;
 pub(crate) mod purges;
 mod resume_record;
-mod script;
+pub(crate) mod script;
 mod seals;
 mod skipped_entries;
 mod upgrades;

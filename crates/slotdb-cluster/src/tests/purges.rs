@@ -50,10 +50,12 @@ fn assert_source(script: &mut Script, expected: Source) {
         };
         let request = ClientRequest::Read { request_id: RequestId(1), request };
         script.node.handle_input(script.get_now(), Input::Client { connection_id: ConnectionId(1), request });
+        script.node.handle_timeout(script.get_now());
         let sources = std::iter::from_fn(|| script.node.poll_output()).filter_map(|output| match output {
             Output::ExecuteRead(_) | Output::Respond { response: ClientResponse::Read { result: Ok(_), .. }, .. } => {
                 Some(Source::Memory)
             }
+            Output::UpdateWatches(update) if update.has_reads() => Some(Source::Memory),
             Output::ReadHistory { .. } => Some(Source::Bucket),
             _ => None,
         });

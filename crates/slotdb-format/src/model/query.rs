@@ -141,6 +141,9 @@ pub enum Query {
     Mirror {
         position: Option<Position>,
     },
+    /// The response follows every change up to its position that the connection's open watches get. It needs
+    /// `Local` consistency, and no snapshot answers it.
+    WatchProgress,
 }
 
 impl Query {
@@ -158,6 +161,25 @@ impl Query {
             Self::Changes { after, .. } => *after = position.max(*after),
             Self::Watch(watch) if position > watch.after => (watch.after, watch.skipped_count) = (position, 0),
             _ => {}
+        }
+    }
+
+    /// The same watch of the whole log.
+    pub fn to_watch_from_start(&self) -> Self {
+        let mut query = self.clone();
+        match &mut query {
+            Self::Changes { after, .. } => *after = Position(0),
+            Self::Watch(watch) => (watch.after, watch.skipped_count) = (Position(0), 0),
+            _ => {}
+        }
+        query
+    }
+
+    /// The result of `Changes` or `Watch` that has no change.
+    pub fn create_empty_changes(&self) -> QueryResult {
+        match self {
+            Self::Changes { .. } => QueryResult::Changes(Vec::new()),
+            _ => QueryResult::Watch { change_sets: Vec::new(), is_partial: false },
         }
     }
 
@@ -218,6 +240,12 @@ pub enum QueryResult {
         remaining: Option<KeyRange>,
     },
     Mirror(super::MirrorStatus),
+    WatchProgress {
+        /// A `Local` read may use the response's position for this long after the request's arrival. `None` on a mirror.
+        fresh_duration: Option<Duration>,
+        /// A `Local` read at that arrival would not return a row that expires by this time, but wait for the log.
+        overdue_time: Timestamp,
+    },
 }
 
 /// The last position of a batch, and the running hash that identifies the log up to it.

@@ -126,7 +126,7 @@ impl ReadRequest {
                 validate_count("the number of parts", *part_count as usize, 1, MAX_SPLIT_PARTS)?;
                 validate_range(table, index.as_deref(), range)
             }
-            Query::Mirror { .. } => Ok(()),
+            Query::Mirror { .. } | Query::WatchProgress => Ok(()),
             Query::Tables | Query::PurgeCheck { .. } | Query::WrittenHeads | Query::IsCommitted { .. } => Ok(()),
             Query::Results { idempotency_key, .. } => {
                 idempotency_key.as_deref().map_or(Ok(()), validate_idempotency_key)
@@ -161,6 +161,7 @@ impl Selection {
 impl WatchQuery {
     pub fn validate(&self) -> Result<(), InvalidInput> {
         validate_count("the number of ranges in a watch", self.ranges.len(), 1, MAX_WATCH_RANGES)?;
+        self.to_selection().iter().try_for_each(Selection::validate)?;
         self.ranges.iter().try_for_each(|(table, range)| validate_range(table, None, range))
     }
 }

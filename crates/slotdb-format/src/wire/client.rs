@@ -11,6 +11,7 @@ use crate::codec::{DecodeError, decode_value, take_value};
 use crate::ids::{IntentId, KeyspaceId, Position, RequestId};
 use crate::log::DatabaseSeal;
 use crate::model::{InvalidInput, MutationResult, ReadRequest, ReadResponse, Route, Submission, Verdict};
+use crate::time::Timestamp;
 use crate::writer_day::WriterDay;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +58,19 @@ pub enum ClientRequest {
     },
     /// Asks for `Nodes`, once the node has heard a leader and whenever they change.
     WatchNodes,
+    /// As `Read`, for `Query::Changes` or `Query::Watch`. The node may push `WatchPage`s of up to `window_bytes` in all,
+    /// for an unlimited time, before `Read` ends the request. After one of them, that has no changes.
+    OpenWatch {
+        request_id: RequestId,
+        request: ReadRequest,
+        window_bytes: u32,
+    },
+    /// Ends an `OpenWatch` that has had a `WatchPage`.
+    CloseWatch {
+        request_id: RequestId,
+    },
+    /// Names the connection in the node's statistics. It has no response, and only the first one counts.
+    SetApplicationName(String),
 }
 
 /// A [`ClientRequest`] as a node receives it.
@@ -150,6 +164,16 @@ pub enum ClientResponse {
     Nodes(Vec<String>),
     /// As `CreditLimit`, with a higher limit for urgent writes.
     CreditLimits(super::CreditLimits),
+    /// The changes after the previous page of an `OpenWatch`. The watch is open from the first one on.
+    WatchPage {
+        request_id: RequestId,
+        response: ReadResponse,
+    },
+    /// Every open watch of the connection has got its changes up to `position`.
+    WatchProgress {
+        position: Position,
+        time: Timestamp,
+    },
 }
 
 impl ClientResponse {

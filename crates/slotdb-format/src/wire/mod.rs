@@ -32,13 +32,16 @@ pub use page::{EncodedResponse, decode_client_response};
 pub use separated::{IndexKey, SeparatedSubmission, SeparatedValue, SeparatedValues};
 pub use statistics::{
     AccessCounts, ClientActivity, ClientUsage, DurationHistogram, MAX_REPORTED_WRITERS, NodeStatistics, RecentActivity,
-    StoreOperationStatistics, StoredSizes, WriteStages,
+    StoreOperationStatistics, StoredSizes, WatchStatistics, WriteStages,
 };
 pub use submission::{EncodedSubmission, SubmissionGroup, get_timeout_ms};
 
 use crate::cluster_version::ClusterVersion;
 use crate::ids::DatabaseId;
 use crate::log::DatabaseSeal;
+use crate::model::InvalidInput;
+
+const MAX_APPLICATION_NAME_BYTES: usize = 64;
 
 /// The highest version of a client's connection. Within a released version no message changes.
 pub const CLIENT_PROTOCOL_VERSION: u32 = 4;
@@ -53,6 +56,17 @@ pub const fn get_protocol_versions(is_peer: bool) -> RangeInclusive<u32> {
     match is_peer {
         true => MIN_PEER_PROTOCOL_VERSION..=PEER_PROTOCOL_VERSION,
         false => MIN_CLIENT_PROTOCOL_VERSION..=CLIENT_PROTOCOL_VERSION,
+    }
+}
+
+/// Checks the name of [`ClientRequest::SetApplicationName`].
+pub fn validate_application_name(name: &str) -> Result<(), InvalidInput> {
+    match (1..=MAX_APPLICATION_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control) {
+        true => Ok(()),
+        false => Err(InvalidInput(format!(
+            "an application name must have 1 to {MAX_APPLICATION_NAME_BYTES} bytes and no control character; this one has {} bytes",
+            name.len()
+        ))),
     }
 }
 

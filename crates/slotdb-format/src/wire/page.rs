@@ -14,10 +14,12 @@ use crate::time::Timestamp;
 
 /// The variant indexes of `ClientResponse::Read`, `Result::Ok` and `QueryResult::Page`.
 const PAGE_VARIANTS: [u32; 3] = [3, 0, 1];
+/// The variant index of `ClientResponse::WatchPage`.
+const WATCH_PAGE_VARIANT: u32 = 13;
 /// An empty key, a value tag, an empty value, a version and no expiry.
 const MIN_ROW_BYTES: usize = 5;
 
-/// The body of a frame that holds a [`ClientResponse::Read`].
+/// The body of a frame that holds a [`ClientResponse::Read`] or a [`ClientResponse::WatchPage`].
 pub struct EncodedResponse {
     pub request_id: RequestId,
     pub bytes: Vec<u8>,
@@ -65,6 +67,18 @@ pub fn decode_client_response(bytes: &[u8]) -> Result<ClientResponse, DecodeErro
 impl EncodedResponse {
     pub fn new(request_id: RequestId, result: Result<ReadResponse, RequestError>) -> Self {
         Self { request_id, bytes: encode_value(&ClientResponse::Read { request_id, result }) }
+    }
+
+    /// `page` is an encoded [`ReadResponse`]. The last one of a request is a `Read`, and any other a `WatchPage`.
+    pub fn from_watch_page(request_id: RequestId, page: &[u8], is_last: bool) -> Self {
+        let [response_variant, result_variant, _] = PAGE_VARIANTS;
+        let bytes = Vec::with_capacity(size_of::<PageHeader>() + page.len());
+        let mut bytes = match is_last {
+            true => append_value(&(response_variant, request_id, result_variant), bytes),
+            false => append_value(&(WATCH_PAGE_VARIANT, request_id), bytes),
+        };
+        bytes.extend_from_slice(page);
+        Self { request_id, bytes }
     }
 
     /// The position of a result, whose rows are not decoded. `None` for an error.
@@ -174,6 +188,17 @@ mod tests {
             version: Position(version),
             expires_at: expires_at.map(Timestamp),
         })
+    }
+
+    #[test]
+    fn a_watch_page_has_the_bytes_of_the_derived_codec() {
+        let response =
+            ReadResponse { position: Position(300), time: Timestamp(7), result: QueryResult::Changes(Vec::new()) };
+        let (request_id, page) = (RequestId(200), encode_value(&response));
+        let decode_page =
+            |is_last| decode_client_response(&EncodedResponse::from_watch_page(request_id, &page, is_last).bytes);
+        assert_eq!(decode_page(true), Ok(ClientResponse::Read { request_id, result: Ok(response.clone()) }));
+        assert_eq!(decode_page(false), Ok(ClientResponse::WatchPage { request_id, response }));
     }
 
     proptest! {

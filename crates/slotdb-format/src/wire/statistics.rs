@@ -39,6 +39,19 @@ pub struct NodeStatistics {
     pub refusal_counts: BTreeMap<String, u64>,
     pub sizes: StoredSizes,
     pub recent: RecentActivity,
+    pub watches: WatchStatistics,
+}
+
+/// The watches of this node's clients. The counts of open ones are from the end of the last window.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WatchStatistics {
+    pub open_count: u64,
+    /// Those that are catching up from the node's memory.
+    pub late_count: u64,
+    /// How far the latest of those is behind in log time, plus the time that the last changes waited to be pushed.
+    pub lag: Duration,
+    /// The applications with the most open watches. A named token gets only those of its own clients.
+    pub application_counts: Vec<(String, u64)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

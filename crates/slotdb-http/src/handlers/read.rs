@@ -81,10 +81,13 @@ pub async fn split_range(call: Call) -> CallResult {
     call.create_read_response(&SplitResult { keys: keys.into_iter().map(JsonKey).collect() })
 }
 
-pub async fn scan_rows(call: Call) -> CallResult {
+pub fn parse_field_paths(call: &Call) -> Result<Option<Vec<String>>, ApiError> {
     let paths = call.get_parameter("fields").map(serde_json::from_str).transpose();
-    let paths =
-        paths.map_err(|error| ApiError::for_invalid_input(format!("fields must be an array of paths: {error}")))?;
+    paths.map_err(|error| ApiError::for_invalid_input(format!("fields must be an array of paths: {error}")))
+}
+
+pub async fn scan_rows(call: Call) -> CallResult {
+    let paths = parse_field_paths(&call)?;
     let scan = parse_scan(&call)?.limit(parse_limit(&call)? as usize);
     let mut scan =
         select_fields(scan, paths, call.parse_parameter("keys_only")?.unwrap_or(false)).map_err(slotdb::Error::from)?;

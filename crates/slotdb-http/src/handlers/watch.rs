@@ -6,10 +6,11 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::HeaderName;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONNECTION, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -17,14 +18,17 @@ use futures::{StreamExt, stream};
 use slotdb::json::{JsonChangeSet, JsonObject, JsonWatchRanges};
 use slotdb::model::Query;
 use slotdb::{Consistency, Position, TableChange, TableChangeSet, Watch, WatchOptions};
-use tokio::sync::OwnedSemaphorePermit;
 
-use super::read::parse_range;
+use super::read::{parse_field_paths, parse_range};
 use crate::budget::Reservation;
 use crate::call::{Call, CallResult, LAST_EVENT_ID};
 use crate::callers::Caller;
 use crate::context::Context;
 use crate::error::ApiError;
+
+/// What the node pushes to a watch whose caller is not reading. `WATCH_BYTES` covers it.
+const WINDOW_BYTES: u32 = 16 << 10;
+const COMMENT: &str = ":\n\n";
 
 struct Feed {
     context: Arc<Context>,
@@ -38,7 +42,8 @@ struct Feed {
     sent_position: Position,
     /// The start of an event has been sent, so nothing but its rest can follow.
     is_event_open: bool,
-    _permit: OwnedSemaphorePermit,
+    /// The next change set is the snapshot, before which no id may be sent.
+    is_snapshot_pending: bool,
 }
 
 pub async fn watch_changes(call: Call) -> CallResult {
@@ -52,15 +57,21 @@ pub async fn watch_tables(call: Call) -> CallResult {
 }
 
 async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> CallResult {
-    let permit = call.context.watches.clone().try_acquire_owned();
-    let permit = permit.map_err(|_| ApiError::for_overload("the node's limit on HTTP watches is reached"))?;
     let database = call.get_database()?;
     let options = options.include_previous(call.parse_parameter("previous")?.unwrap_or(false));
+    let options = parse_field_paths(&call)?.into_iter().fold(options, WatchOptions::fields);
+    let interval = call.parse_parameter("coalesce_ms")?.map(Duration::from_millis);
+    let options = interval.into_iter().fold(options, WatchOptions::coalesce);
     options.validate()?;
+    let has_snapshot = call.parse_parameter("snapshot")?.unwrap_or(false);
+    if has_snapshot && call.get_parameter("after").is_some() {
+        return Err(ApiError::for_invalid_input("after and snapshot=true exclude each other"));
+    }
     let last_event_id = call.get_header(LAST_EVENT_ID)?.filter(|id| !id.is_empty()).map(str::parse).transpose();
     let last_event_id = last_event_id.map_err(|_| ApiError::for_invalid_input("Last-Event-ID must be a position"))?;
     // A reconnecting EventSource repeats the original URL, so the header takes precedence.
     let after = last_event_id.or(call.parse_parameter("after")?).map(Position);
+    let is_snapshot_pending = has_snapshot && after.is_none();
 
     // These reads report an unknown table or position while a status code can still say so.
     let probes = options.get_ranges().iter().cloned().map(|(table, range)| {
@@ -73,16 +84,20 @@ async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> Ca
         database.with_consistency(Consistency::AtPosition(after)).query(Query::Tables).await?;
     }
 
-    let watch = database.watch_tables(options, after);
+    call.connection_permit.iter().try_for_each(|permit| call.context.watches.admit_watch(permit))?;
+    let (watch, first_event) = match is_snapshot_pending {
+        true => (database.watch_from_snapshot(options), COMMENT.into()),
+        false => (database.watch_tables(options, after), format_progress(after)),
+    };
     let feed = Feed {
         context: call.context.clone(),
         caller: call.caller.clone(),
-        watch,
+        watch: watch.with_window_bytes(WINDOW_BYTES),
         names_tables,
         buffered_reservation: Reservation::default(),
         sent_position: after,
         is_event_open: false,
-        _permit: permit,
+        is_snapshot_pending,
     };
     let changes = stream::unfold(Some(feed), async |feed| {
         let mut feed = feed?;
@@ -92,9 +107,13 @@ async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> Ca
             Err(error) => (format!("event: error\ndata: {}\n\n", serde_json::json!(error)).into(), None),
         })
     });
-    let events = stream::iter([format_progress(after)]).chain(changes);
+    let events = stream::iter([first_event]).chain(changes);
     let events = events.take_until(call.context.shutdown.child_token().cancelled_owned()).map(Ok::<_, Infallible>);
-    let headers = [(CONTENT_TYPE, "text/event-stream"), (HeaderName::from_static("x-accel-buffering"), "no")];
+    let headers = [
+        (CONTENT_TYPE, "text/event-stream"),
+        (CONNECTION, "close"),
+        (HeaderName::from_static("x-accel-buffering"), "no"),
+    ];
     Ok((headers, Body::from_stream(events)).into_response())
 }
 
@@ -107,7 +126,11 @@ impl Feed {
         let result = tokio::time::timeout(self.context.keep_alive_interval, self.wait_for_advance()).await;
         let Some((change_set, is_last_part)) = result.unwrap_or(Ok(None))? else {
             self.sent_position = self.watch.get_resume_position();
-            return Ok(if self.is_event_open { Bytes::new() } else { format_progress(self.sent_position) });
+            return Ok(match (self.is_event_open, self.is_snapshot_pending) {
+                (true, _) => Bytes::new(),
+                (false, true) => COMMENT.into(),
+                (false, false) => format_progress(self.sent_position),
+            });
         };
         if is_drained {
             let buffered_bytes =
@@ -118,8 +141,9 @@ impl Feed {
         let (mut reservation, change_bytes) = (Reservation::default(), count_change_bytes(&change_set));
         self.caller.response_budget.reserve_bytes(&mut reservation, change_bytes)?;
         let (names_tables, is_first_part) = (self.names_tables, !self.is_event_open);
+        let event = if std::mem::take(&mut self.is_snapshot_pending) { "snapshot" } else { "change" };
         let format_part =
-            move || format_change(JsonChangeSet::new(change_set, names_tables), is_first_part, is_last_part);
+            move || format_change(event, JsonChangeSet::new(change_set, names_tables), is_first_part, is_last_part);
         let part = self.caller.run_json_work(change_bytes, format_part).await?;
         let part = self.caller.response_budget.track_buffer(part, reservation)?;
         self.is_event_open = !is_last_part;
@@ -146,14 +170,19 @@ fn count_change_bytes(change_set: &TableChangeSet) -> usize {
 }
 
 /// An event in several parts has its id last, so that no caller resumes after an event that it got only a part of.
-fn format_change(change_set: JsonChangeSet, is_first_part: bool, is_last_part: bool) -> serde_json::Result<Vec<u8>> {
+fn format_change(
+    event: &str,
+    change_set: JsonChangeSet,
+    is_first_part: bool,
+    is_last_part: bool,
+) -> serde_json::Result<Vec<u8>> {
     let JsonChangeSet { position, time_ms, changes } = change_set;
     let id_line = format!("id: {position}\n");
     let (first_line, last_line) = if is_first_part && is_last_part { (&*id_line, "") } else { ("", &*id_line) };
     let mut text = Vec::new();
     if is_first_part {
         let fields = format!(r#""position":{position},"time_ms":{time_ms},"changes":["#);
-        text.extend_from_slice(format!("{first_line}event: change\ndata: {{{fields}").as_bytes());
+        text.extend_from_slice(format!("{first_line}event: {event}\ndata: {{{fields}").as_bytes());
     }
     for (index, change) in changes.iter().enumerate() {
         text.extend((index > 0 || !is_first_part).then_some(b','));

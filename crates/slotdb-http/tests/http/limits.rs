@@ -50,9 +50,11 @@ async fn stalled_and_oversized_requests_are_ended() {
 
 #[tokio::test]
 async fn connections_and_watches_past_the_limit_are_refused() {
-    let cluster = Cluster::start_with_options(|options| options.max_connections = 4).await;
+    let cluster =
+        Cluster::start_with_options(|options| (options.max_connections, options.max_watch_bytes) = (4, 6 * (64 << 10)))
+            .await;
     let mut streams = Vec::new();
-    for expected_status in ["200", "503", "503", "503"] {
+    for expected_status in [["200"; 6].as_slice(), &["503"; 4]].concat() {
         let mut stream = send_text(&cluster, "GET /v1/tables/t/watch HTTP/1.1\r\nHost: localhost\r\n\r\n").await;
         let mut status_line = [0; 12];
         stream.read_exact(&mut status_line).await.unwrap();

@@ -119,3 +119,31 @@ async fn a_change_set_larger_than_the_buffers_is_one_event() {
         assert_eq!((id, keys.collect()), (position, Value::from_iter(index * ROW_COUNT..(index + 1) * ROW_COUNT)));
     }
 }
+
+#[tokio::test]
+async fn watch_starts_with_a_snapshot_of_some_fields_unless_it_resumes() {
+    let cluster = Cluster::start().await;
+    let put = async |key: u32, state: &str| {
+        let request = cluster.create_request(0, &format!("PUT /v1/tables/t/rows/{key}"));
+        expect_status(request.body(json!({"state": state, "buyer": "secret"}).to_string()), 200).await["position"]
+            .to_string()
+    };
+    let snapshot_id = put(1, "held").await;
+    let path = r#"GET /v1/tables/t/watch?snapshot=true&fields=["state"]&coalesce_ms=1"#;
+    let mut response = cluster.create_request(1, path).send().await.unwrap();
+    let mut text = String::new();
+    while !text.ends_with("}\n\n") {
+        text += std::str::from_utf8(&response.chunk().await.unwrap().unwrap()).unwrap();
+    }
+    assert!(text.starts_with(&format!(":\n\nid: {snapshot_id}\nevent: snapshot\n")), "{text}");
+    assert!(text.contains(r#""changes":[{"op":"put","key":[1],"value":{"state":"held"}}]"#), "{text}");
+
+    let change_id = put(2, "sold").await;
+    let resumed = cluster.create_request(0, path).header("Last-Event-ID", snapshot_id).send().await.unwrap();
+    for response in [response, resumed] {
+        let (id, change_set) = Events { response, buffer: String::new() }.read_change().await.unwrap();
+        assert_eq!(id, change_id);
+        assert_eq!(change_set["changes"], json!([{"op": "put", "key": [2], "value": {"state": "sold"}}]));
+    }
+    expect_status(cluster.create_request(0, "GET /v1/tables/t/watch?snapshot=true&after=0"), 400).await;
+}

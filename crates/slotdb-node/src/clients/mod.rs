@@ -17,13 +17,15 @@ use tokio::sync::Semaphore;
 pub use self::filter::{FilterResult, ResponseFilter};
 pub use self::latency::LATENCY_BUCKETS_SECONDS;
 use self::latency::create_write_histogram;
-pub use self::output::{ClientOutput, ReadAdmission};
+pub use self::output::{ClientOutput, ReadAdmission, ReadKind};
 use crate::budget::BufferBudget;
 use crate::statistics::ResponseMeter;
 
 const MAX_SHARDS: usize = 8;
 const BUFFER_BUDGET_BYTES: usize = 512 << 20;
 const READ_BUDGET_BYTES: usize = 256 << 20;
+/// About 700,000 watches of one short range.
+const WATCH_BUDGET_BYTES: usize = 1 << 30;
 const NODE_VERDICT_PERMITS: usize = 256;
 
 pub type SharedOutput = Arc<Mutex<ClientOutput>>;
@@ -35,6 +37,7 @@ pub struct ClientRegistry {
     /// Requests that the driver refused, unknown to the state machine.
     pub refusal_count: Arc<AtomicU64>,
     pub read_budget: Arc<BufferBudget>,
+    pub watch_budget: Arc<BufferBudget>,
     /// One for each rejection whose row is being read or waits for `buffer_budget`.
     pub verdict_permits: Semaphore,
     pub write_durations: prometheus::Histogram,
@@ -49,6 +52,7 @@ impl ClientRegistry {
             verdict_permits: Semaphore::new(NODE_VERDICT_PERMITS),
             write_durations: create_write_histogram(),
             read_budget: BufferBudget::new(READ_BUDGET_BYTES),
+            watch_budget: BufferBudget::new(WATCH_BUDGET_BYTES),
         }
     }
 

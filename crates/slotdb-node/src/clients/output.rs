@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{self, Poll, Waker};
 
+use slotdb_cluster::PageKind;
 use slotdb_format::codec::get_encoded_size;
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::RequestId;
@@ -36,6 +37,10 @@ const MAX_OUTPUT_BYTES: usize = 192 << 20;
 /// An unanswered read counts as its frame plus `READ_OVERHEAD_BYTES`, here and in the node's read budget.
 const CONNECTION_READ_BYTES: usize = 64 << 20;
 const READ_OVERHEAD_BYTES: usize = 4 << 10;
+/// The same for watches, which have a budget of their own. The index keeps further copies of their ranges.
+const CONNECTION_WATCH_BYTES: usize = 256 << 20;
+const WATCH_OVERHEAD_BYTES: usize = 1280;
+const WATCH_FRAME_COPIES: usize = 4;
 
 pub struct ClientOutput {
     pub adapter: Option<Arc<NodeAdapter>>,
@@ -50,11 +55,19 @@ pub struct ClientOutput {
     refusal_count: Arc<AtomicU64>,
     buffer_reservation: Reservation,
     read_reservation: Reservation,
+    watch_reservation: Reservation,
     /// The reserved bytes of each unanswered read or status request.
-    read_sizes: HashMap<RequestId, usize>,
+    read_sizes: HashMap<RequestId, (ReadKind, usize)>,
     read_queue: Arc<ReadQueue>,
     verdict_permits: Arc<Semaphore>,
     backlogged_permits: Vec<OwnedSemaphorePermit>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum ReadKind {
+    Other,
+    Watch,
+    WatchProgress,
 }
 
 pub enum ReadAdmission {
@@ -84,6 +97,7 @@ impl ClientOutput {
             refusal_count: registry.refusal_count.clone(),
             buffer_reservation: Reservation::new(registry.buffer_budget.clone()),
             read_reservation: Reservation::new(registry.read_budget.clone()),
+            watch_reservation: Reservation::new(registry.watch_budget.clone()),
             read_sizes: HashMap::default(),
             read_queue: Arc::new(ReadQueue::new(
                 CONNECTION_READ_PERMITS,
@@ -117,16 +131,25 @@ impl ClientOutput {
     }
 
     /// An admitted request holds its reservation until its response is queued.
-    pub fn admit_read(&mut self, request_id: RequestId, frame_bytes: usize) -> ReadAdmission {
+    pub fn admit_read(&mut self, request_id: RequestId, kind: ReadKind, frame_bytes: usize) -> ReadAdmission {
         if self.read_sizes.contains_key(&request_id) {
             return ReadAdmission::Duplicate;
         }
-        let size_bytes = frame_bytes + READ_OVERHEAD_BYTES;
-        let total_bytes = self.read_reservation.get_size_bytes() + size_bytes;
-        if total_bytes > CONNECTION_READ_BYTES || !self.read_reservation.resize(total_bytes) {
+        let (size_bytes, limit_bytes) = match kind {
+            ReadKind::Other => (frame_bytes + READ_OVERHEAD_BYTES, CONNECTION_READ_BYTES),
+            ReadKind::Watch | ReadKind::WatchProgress => {
+                (frame_bytes * WATCH_FRAME_COPIES + WATCH_OVERHEAD_BYTES, CONNECTION_WATCH_BYTES)
+            }
+        };
+        let reservation = self.get_reservation(kind);
+        let total_bytes = reservation.get_size_bytes() + size_bytes;
+        if total_bytes > limit_bytes || !reservation.resize(total_bytes) {
             return ReadAdmission::Refused;
         }
-        self.read_sizes.insert(request_id, size_bytes);
+        self.read_sizes.insert(request_id, (kind, size_bytes));
+        if kind == ReadKind::Watch {
+            self.meter.count_watch(1);
+        }
         ReadAdmission::Admitted
     }
 
@@ -152,6 +175,21 @@ impl ClientOutput {
         if self.is_backlogged() {
             self.backlogged_permits.extend(permit);
         }
+    }
+
+    /// See [`slotdb_cluster::WatchSink::send_page`]. The token's rights were checked when the watch was admitted.
+    pub fn queue_watch_page(&mut self, response: &EncodedResponse, page: PageKind) -> bool {
+        if self.is_failed || (page.has_changes && (self.is_backlogged() || !self.reserve_output(response.bytes.len())))
+        {
+            return false;
+        }
+        if page.is_last {
+            self.release_read(response.request_id);
+            self.meter.record_read_response(response);
+        }
+        self.is_dirty = true;
+        self.writer.queue_frame_body(&response.bytes);
+        true
     }
 
     pub fn get_filter(&self) -> Option<Arc<dyn ResponseFilter>> {
@@ -218,9 +256,17 @@ impl ClientOutput {
     }
 
     fn release_read(&mut self, request_id: RequestId) {
-        if let Some(size_bytes) = self.read_sizes.remove(&request_id) {
-            self.read_reservation.resize(self.read_reservation.get_size_bytes() - size_bytes);
+        if let Some((kind, size_bytes)) = self.read_sizes.remove(&request_id) {
+            let reservation = self.get_reservation(kind);
+            reservation.resize(reservation.get_size_bytes() - size_bytes);
+            if kind == ReadKind::Watch {
+                self.meter.count_watch(-1);
+            }
         }
+    }
+
+    fn get_reservation(&mut self, kind: ReadKind) -> &mut Reservation {
+        if kind == ReadKind::Other { &mut self.read_reservation } else { &mut self.watch_reservation }
     }
 
     fn reserve_result(&mut self, size_bytes: usize) -> Result<(), RequestError> {

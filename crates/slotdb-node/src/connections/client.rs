@@ -14,9 +14,11 @@ use std::time::Duration;
 use bytes::BytesMut;
 use slotdb_cluster::{Input, ReadJob, ReceivedSubmission};
 use slotdb_format::ids::ConnectionId;
-use slotdb_format::model::{Consistency, ReadRequest};
+use slotdb_format::model::{Consistency, InvalidInput, Query, ReadRequest};
 use slotdb_format::wire::v3::NodeAdapter;
-use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError, RequestFrame, decode_request_frame};
+use slotdb_format::wire::{
+    ClientRequest, ClientResponse, Refusal, RequestError, RequestFrame, decode_request_frame, validate_application_name,
+};
 use slotdb_net::{Connection, FrameReader, NetError};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
@@ -25,7 +27,7 @@ use super::named_filter::NamedFilter;
 use super::submissions::{CheckedSubmissions, SubmissionChecker};
 use crate::Access;
 use crate::budget::{Reservation, get_metered_bytes};
-use crate::clients::{ReadAdmission, SharedOutput};
+use crate::clients::{ReadAdmission, ReadKind, SharedOutput};
 use crate::context::Context;
 use crate::inputs::{Event, InputQuota, SizedEvent};
 use crate::reads::start_inline_read;
@@ -48,6 +50,8 @@ thread_local! {
 enum CloseReason {
     #[error(transparent)]
     Net(#[from] NetError),
+    #[error(transparent)]
+    Invalid(#[from] InvalidInput),
     #[error("the socket failed, the client does not read its responses, or the node disconnects it")]
     OutputFailed,
     #[error(
@@ -234,7 +238,7 @@ impl ClientConnection<'_> {
     }
 
     fn handle_request(&mut self, request: ClientRequest, frame_bytes: usize) -> Result<(), CloseReason> {
-        let (request_id, result) = match &request {
+        let (request_id, kind, result) = match &request {
             ClientRequest::Ping => {
                 self.output.lock().queue_response(&ClientResponse::Pong);
                 return Ok(());
@@ -253,7 +257,14 @@ impl ClientConnection<'_> {
                 self.output.lock().queue_response(&ClientResponse::Statistics { request_id: *request_id, statistics });
                 return Ok(());
             }
-            ClientRequest::WatchNodes => return self.dispatch_request(request, frame_bytes),
+            ClientRequest::WatchNodes | ClientRequest::CloseWatch { .. } => {
+                return self.dispatch_request(request, frame_bytes);
+            }
+            ClientRequest::SetApplicationName(name) => {
+                validate_application_name(name)?;
+                self.meter.set_application_name(name);
+                return Ok(());
+            }
             ClientRequest::Subscribe { .. } => {
                 self.is_subscribed = true;
                 return self.dispatch_request(request, frame_bytes);
@@ -263,14 +274,24 @@ impl ClientConnection<'_> {
             | ClientRequest::AbortUnstored { .. } => {
                 unreachable!("decode_request_frame returns a submission as bytes")
             }
-            ClientRequest::Read { request_id, request } => {
+            ClientRequest::OpenWatch { request_id, request, .. } if request.query.get_watch_position().is_none() => (
+                *request_id,
+                ReadKind::Other,
+                Err(InvalidInput::new("the query of a watch must ask for changes").into()),
+            ),
+            ClientRequest::Read { request_id, request } | ClientRequest::OpenWatch { request_id, request, .. } => {
                 let result = self.check_read(request);
                 self.meter.record_read(result.is_ok().then_some(&request.query));
-                (*request_id, result)
+                let kind = match &request.query {
+                    Query::Changes { .. } | Query::Watch(_) => ReadKind::Watch,
+                    Query::WatchProgress => ReadKind::WatchProgress,
+                    _ => ReadKind::Other,
+                };
+                (*request_id, kind, result)
             }
-            ClientRequest::Status { request_id } => (*request_id, Ok(())),
+            ClientRequest::Status { request_id } => (*request_id, ReadKind::Other, Ok(())),
         };
-        let admission = self.output.lock().admit_read(request_id, frame_bytes);
+        let admission = self.output.lock().admit_read(request_id, kind, frame_bytes);
         let error = match (admission, result) {
             (ReadAdmission::Duplicate, _) => return Ok(()),
             (ReadAdmission::Admitted, Ok(())) => return self.dispatch_request(request, frame_bytes),

@@ -16,6 +16,7 @@ use crate::connections::{self, ResponseBatcher};
 use crate::context::Context;
 use crate::inputs::Event;
 use crate::reads::start_reads;
+use crate::watches::WatchThread;
 
 pub struct Outputs {
     context: Arc<Context>,
@@ -25,6 +26,7 @@ pub struct Outputs {
     links: HashMap<PeerLink, mpsc::Sender<PeerMessage>>,
     scheduler: Option<SchedulerThread>,
     mirror: crate::mirror::MirrorTasks,
+    watches: WatchThread,
 }
 
 impl Outputs {
@@ -36,6 +38,7 @@ impl Outputs {
             links: HashMap::default(),
             scheduler: None,
             mirror: Default::default(),
+            watches: WatchThread::default(),
         }
     }
 
@@ -79,6 +82,7 @@ impl Outputs {
                 Output::StopScheduler => self.scheduler = None,
                 Output::Decode(job) => self.start_decoding(job),
                 Output::ExecuteRead(job) => reads.push(*job),
+                Output::UpdateWatches(update) => self.watches.send_update(&self.context, *update),
                 Output::CompleteVerdict(job) => {
                     connections::start_verdict_job(&self.context, &self.checkpoints.service, *job)
                 }

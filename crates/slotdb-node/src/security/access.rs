@@ -206,7 +206,7 @@ impl Access {
             Query::IsDecided { .. } => Ok(()),
             Query::Mirror { .. } => Ok(()),
             Query::KeyErasure { .. } => Err("purges".into()),
-            Query::PurgeCheck { .. } | Query::WrittenHeads | Query::IsCommitted { .. } => Ok(()),
+            Query::PurgeCheck { .. } | Query::WrittenHeads | Query::IsCommitted { .. } | Query::WatchProgress => Ok(()),
             Query::Conflicts { .. } => Err("listing conflicts, which holds rows of all tables".into()),
         }
     }

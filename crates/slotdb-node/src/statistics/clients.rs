@@ -1,8 +1,8 @@
 //! Exact counts for each client connection. Only that connection's work touches its meter.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use slotdb_format::ids::WriterId;
@@ -36,6 +36,8 @@ pub struct ClientMeter {
     pub write_count: AtomicU64,
     pub read_count: AtomicU64,
     pub byte_count: AtomicU64,
+    pub watch_count: AtomicU64,
+    pub application_name: OnceLock<String>,
     writer_ids: Mutex<VecDeque<WriterId>>,
 }
 
@@ -52,8 +54,9 @@ impl ClientMeter {
         let [write_count, read_count, byte_count] =
             [&self.write_count, &self.read_count, &self.byte_count].map(|count| count.swap(0, Relaxed));
         let suffix = if self.label.has_other_callers.load(Relaxed) { " and others" } else { "" };
+        let prefix = self.application_name.get().map_or(String::new(), |name| format!("{name} at "));
         ClientActivity {
-            address: format!("{}{suffix}", self.label.address),
+            address: format!("{prefix}{}{suffix}", self.label.address),
             token_name: self.label.token_name.clone(),
             usage: ClientUsage { write_count, read_count, byte_count },
             writer_hashes: self.writer_ids.lock().iter().map(|writer_id| hash_writer(*writer_id)).collect(),
@@ -66,13 +69,33 @@ pub struct ClientMeters(Mutex<Vec<Arc<ClientMeter>>>);
 
 impl ClientMeters {
     pub fn create_meter(&self, label: Arc<ClientLabel>) -> Arc<ClientMeter> {
-        let (write_count, read_count, byte_count, writer_ids) = Default::default();
-        let meter = Arc::new(ClientMeter { label, write_count, read_count, byte_count, writer_ids });
+        let (write_count, read_count, byte_count, watch_count, application_name, writer_ids) = Default::default();
+        let meter = Arc::new(ClientMeter {
+            label,
+            write_count,
+            read_count,
+            byte_count,
+            watch_count,
+            application_name,
+            writer_ids,
+        });
         let mut meters = self.0.lock();
         if meters.len() < MAX_METERS {
             meters.push(meter.clone());
         }
         meter
+    }
+
+    /// The open watches, by the names of the token and of the application. The latter may be empty.
+    pub fn count_watches(&self) -> HashMap<(String, String), u64> {
+        let mut counts = HashMap::new();
+        for meter in self.0.lock().iter() {
+            if let watch_count @ 1.. = meter.watch_count.load(Relaxed) {
+                let application_name = meter.application_name.get().cloned().unwrap_or_default();
+                *counts.entry((meter.label.token_name.clone(), application_name)).or_default() += watch_count;
+            }
+        }
+        counts
     }
 
     /// Resets every meter, and forgets those of closed connections. Idle connections are omitted.

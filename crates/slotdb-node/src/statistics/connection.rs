@@ -44,6 +44,10 @@ impl RequestMeter {
         }
     }
 
+    pub fn set_application_name(&self, name: &str) {
+        self.client.application_name.get_or_init(|| name.to_owned());
+    }
+
     pub fn finish_frames(&mut self, byte_count: usize) {
         if byte_count > 0 {
             self.client.write_count.fetch_add(std::mem::take(&mut self.write_count), Relaxed);
@@ -79,6 +83,11 @@ impl ResponseMeter {
 
     pub fn record_read_response(&self, response: &EncodedResponse) {
         response.decode_error().inspect(|error| self.outcomes.record_error(error));
+    }
+
+    /// `change` is 1 or -1.
+    pub fn count_watch(&self, change: i64) {
+        self.client.watch_count.fetch_add(change as u64, Relaxed);
     }
 
     pub fn record_sent_bytes(&self, byte_count: usize) {

@@ -98,6 +98,8 @@ pub fn create_metrics(
 
     let values = report.sizes.table_bytes.iter().map(|(table, byte_count)| ([&**table], *byte_count as f64));
     metrics.add_gauges("table_size_bytes", "Estimated size in the newest checkpoint", ["table"], values)?;
+    let values = report.watches.application_counts.iter().map(|(name, count)| ([name.as_str()], *count as f64));
+    metrics.add_gauges("application_watches", "Open watches of an application", ["application"], values)?;
     let get_share = |part: Option<u64>, total: u64| (part.unwrap_or(0) as f64 / total.max(1) as f64).min(1.0);
     let key_share =
         get_share(recent.keys.iter().map(|key| key.2.rejection_count).max(), recent.total_usage.write_count);
@@ -108,6 +110,9 @@ pub fn create_metrics(
         ("checkpoint_size_bytes", "The table objects of the newest checkpoint", report.sizes.total_bytes as f64),
         ("hottest_key_rejection_ratio", "The share of recent writes that one key rejected", key_share),
         ("costliest_client_ratio", "The share of the recent cost that one connection had", client_share),
+        ("watches", "Open watches", report.watches.open_count as f64),
+        ("late_watches", "Watches that are catching up", report.watches.late_count as f64),
+        ("watch_lag_seconds", "How far the latest watch is behind this node", report.watches.lag.as_secs_f64()),
         ("store_oldest_request_seconds", "The age of the oldest request in flight", oldest_age),
     ] {
         metrics.add_gauges(name, help, [], [([], value)])?;

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use prometheus::proto::MetricFamily;
-use slotdb_format::wire::{NodeStatistics, StoredSizes};
+use slotdb_format::wire::{NodeStatistics, StoredSizes, WatchStatistics};
 use slotdb_store::{CheckpointService, RequestCounts};
 
 pub use self::clients::ClientLabel;
@@ -47,6 +47,8 @@ pub struct Statistics {
     pub store_requests: StoreRequests,
     pub peer_received_bytes: AtomicU64,
     pub node_thread_busy: DurationCounter,
+    /// The `late_count` and the `lag` of [`WatchStatistics`].
+    pub watch_lag: Mutex<(usize, Duration)>,
     scheduling_delay: DurationCounter,
     started_at: Instant,
     window: Mutex<Arc<Window>>,
@@ -64,6 +66,7 @@ impl Default for Statistics {
             store_requests: StoreRequests::default(),
             peer_received_bytes: AtomicU64::new(0),
             node_thread_busy: DurationCounter::default(),
+            watch_lag: Mutex::default(),
             scheduling_delay: DurationCounter::default(),
             started_at: Instant::now(),
             window: Mutex::default(),
@@ -84,7 +87,9 @@ impl Statistics {
     pub fn create_report(&self, counts: RequestCounts, access: &Access, writer_hashes: &[u64]) -> NodeStatistics {
         let window = self.window.lock().clone();
         let (rejection_counts, refusal_counts) = self.outcomes.get_counts();
+        let (late_count, lag) = *self.watch_lag.lock();
         NodeStatistics {
+            watches: WatchStatistics { late_count: late_count as u64, lag, ..window.describe_watches(access) },
             uptime: self.started_at.elapsed(),
             stages: self.stages.get_stages(),
             store_operations: self.store_requests.get_operations(),
@@ -125,7 +130,8 @@ impl Statistics {
             let duration = started_at.elapsed();
             started_at += duration;
             let (clients, writer_costs) = (self.clients.take_activity(), self.stages.take_writer_costs());
-            let window = Window::new(duration, self.samples.take_counts(), clients, writer_costs);
+            let mut window = Window::new(duration, self.samples.take_counts(), clients, writer_costs);
+            window.watch_counts = self.clients.count_watches();
             self.totals.lock().add_window(&window);
             *self.window.lock() = Arc::new(window);
         }

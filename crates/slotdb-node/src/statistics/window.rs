@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use slotdb_format::ids::WriterId;
 use slotdb_format::model::{Key, Name};
-use slotdb_format::wire::{AccessCounts, ClientActivity, ClientUsage, MAX_REPORTED_WRITERS, RecentActivity};
+use slotdb_format::wire::{
+    AccessCounts, ClientActivity, ClientUsage, MAX_REPORTED_WRITERS, RecentActivity, WatchStatistics,
+};
 
 use super::clients::hash_writer;
 use super::sampling::SampledCounts;
@@ -28,6 +30,8 @@ pub struct Window {
     pub tables: Vec<(Name, AccessCounts)>,
     pub keys: Vec<(Name, Key, AccessCounts)>,
     pub clients: Vec<ClientActivity>,
+    /// By the names of the token and of the application.
+    pub watch_counts: HashMap<(String, String), u64>,
     writer_costs: Vec<(u64, u64)>,
     /// The index in `clients` of each writer hash.
     client_indexes: HashMap<u64, usize>,
@@ -57,14 +61,27 @@ impl Window {
             clients,
             writer_costs: select_highest(writer_costs, MAX_REPORTED_WRITERS, |writer| writer.1),
             client_indexes,
+            watch_counts: HashMap::new(),
+        }
+    }
+
+    pub fn describe_watches(&self, access: &Access) -> WatchStatistics {
+        let mut counts = HashMap::new();
+        for ((token_name, application_name), count) in &self.watch_counts {
+            if is_client_visible(access, token_name) {
+                *counts.entry(application_name.clone()).or_default() += count;
+            }
+        }
+        let application_counts = select_highest(counts.into_iter(), MAX_REPORTED_CLIENTS, |(_, count)| *count);
+        WatchStatistics {
+            open_count: self.watch_counts.values().sum(),
+            application_counts,
+            ..WatchStatistics::default()
         }
     }
 
     pub fn describe_activity(&self, access: &Access, writer_hashes: &[u64]) -> RecentActivity {
-        let is_visible = |index: &usize| match access {
-            Access::AllTables(_) => true,
-            Access::Named { name, .. } => self.clients[*index].token_name == **name,
-        };
+        let is_visible = |index: &usize| is_client_visible(access, &self.clients[*index].token_name);
         let costliest = (0..self.clients.len().min(MAX_CANDIDATES)).filter(is_visible).take(MAX_REPORTED_CLIENTS);
         let requested =
             writer_hashes.iter().take(MAX_REPORTED_WRITERS).filter_map(|hash| self.client_indexes.get(hash));
@@ -78,6 +95,13 @@ impl Window {
             clients: indexes.into_iter().map(|index| self.clients[index].clone()).collect(),
             writer_costs: self.writer_costs.clone(),
         }
+    }
+}
+
+fn is_client_visible(access: &Access, token_name: &str) -> bool {
+    match access {
+        Access::AllTables(_) => true,
+        Access::Named { name, .. } => *token_name == **name,
     }
 }
 

@@ -431,7 +431,8 @@ async fn a_watch_has_previous_rows_although_the_changed_rows_pass_the_limit_of_a
         let mut after = Position(240);
         while after < database.cursor.head.position {
             let ranges = vec![(TABLE.into(), KeyRange::all())];
-            let query = Query::Watch(WatchQuery { ranges, after, skipped_count: 0, include_previous: true });
+            let query =
+                Query::Watch(WatchQuery { ranges, after, skipped_count: 0, include_previous: true, fields: None });
             let response = history.execute_read(&create_request(query, Consistency::Local)).await.unwrap();
             let QueryResult::Watch { change_sets, is_partial: false } = response.result else {
                 panic!("expected whole entries")

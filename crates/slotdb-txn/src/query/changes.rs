@@ -1,8 +1,6 @@
 //! The change feed: the rows that committed entries wrote in some ranges.
 //!
-//! The log has no record of its own for an expiry. An entry without an origin removes only expired rows, and any
-//! other entry that overwrites an expired row also removes that row's expiry entry, whose key has the time.
-//! Nor does the log hold previous rows: they come from earlier entries of the page, or from the state before it.
+//! The log holds no previous rows: they come from earlier entries of the page, or from the state before it.
 
 use std::sync::Arc;
 
@@ -10,16 +8,16 @@ use slotdb_format::block::Record;
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::{MAX_PAGE_BYTES, MAX_PAGE_ROWS};
-use slotdb_format::log::{Batch, EffectRef, EntryRef, StateKey, StoredValue};
+use slotdb_format::log::{Batch, EffectRef, StateKey, StoredValue};
 use slotdb_format::model::{
-    Change, ChangeKind, ChangeSet, InvalidInput, Key, KeyRange, Name, Query, QueryResult, ReadResponse, TableChange,
-    TableChangeKind, TableChangeSet,
+    Change, ChangeKind, ChangeSet, InvalidInput, Key, KeyRange, Name, Query, QueryResult, ReadResponse, RowSelector,
+    Selection, TableChange, TableChangeKind, TableChangeSet, WatchQuery,
 };
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::RequestError;
 
+use super::row_writes::{MatchedBatch, RowKey, RowWrite, RowWriteReader};
 use crate::Snapshot;
-use crate::keyspace::{EXPIRIES, get_expiring_key, get_expiring_keyspace, get_key_time};
 
 /// The answer to `Query::Changes` or `Query::Watch`, before [`Self::load_previous`] completes it.
 #[derive(Clone)]
@@ -35,11 +33,10 @@ pub struct ChangePage {
     is_partial: bool,
     /// Whether the query is `Query::Changes`.
     is_single_table: bool,
+    selection: Option<Selection>,
 }
 
 const INLINED: &str = "the watched values of a batch are inlined before its changes are collected";
-
-type RowKey<'a> = (KeyspaceId, &'a [u8]);
 
 struct Collector<'a> {
     ranges: Vec<(KeyspaceId, &'a Name, &'a KeyRange)>,
@@ -67,12 +64,56 @@ impl Snapshot {
         batches: &[Arc<Batch>],
         is_ignored: impl Fn(&Name) -> bool,
     ) -> Result<ChangePage, RequestError> {
+        let mut collector = self.create_collector(query, is_ignored)?;
+        let (after, mut writes) = (collector.page.position, Vec::new());
+        for batch in batches {
+            let mut reader = RowWriteReader::new(batch);
+            for entry_index in after.next().0.saturating_sub(batch.first_position.0) as usize..batch.entries.len() {
+                let effect_indexes = batch.entries.get_effect_indexes(entry_index);
+                writes.clear();
+                writes.extend(
+                    effect_indexes
+                        .filter(|index| collector.covers(batch, *index))
+                        .map(|index| reader.read_write(index)),
+                );
+                collector.add_entry(batch, entry_index, &writes);
+                if collector.change_count >= MAX_PAGE_ROWS || collector.byte_count > MAX_PAGE_BYTES {
+                    return Ok(collector.page);
+                }
+            }
+        }
+        Ok(collector.page)
+    }
+
+    /// Answers a watch up to the snapshot's position. `batches` has all its writes, which must fit a page, and may have
+    /// earlier ones.
+    pub fn collect_matched_changes(&self, query: &Query, batches: &[MatchedBatch]) -> Result<ChangePage, RequestError> {
+        let mut collector = self.create_collector(query, |_| false)?;
+        let after = collector.page.position;
+        for MatchedBatch { batch, writes } in batches {
+            let get_entry_index =
+                |write: &RowWrite| batch.entries.get_effect_locations()[write.effect_index as usize].entry_index;
+            for writes in writes.chunk_by(|left, right| get_entry_index(left) == get_entry_index(right)) {
+                let entry_index = get_entry_index(&writes[0]);
+                if batch.first_position + u64::from(entry_index) > after {
+                    collector.add_entry(batch, entry_index as usize, writes);
+                }
+            }
+        }
+        Ok(ChangePage { position: self.position, time: self.time, ..collector.page })
+    }
+
+    fn create_collector<'a>(
+        &self,
+        query: &'a Query,
+        is_ignored: impl Fn(&Name) -> bool,
+    ) -> Result<Collector<'a>, RequestError> {
         let after =
             query.get_watch_position().ok_or_else(|| InvalidInput::new("the query does not ask for changes"))?;
         let ranges = query.iter_watched_ranges().filter(|(table, _)| !is_ignored(table));
         let ranges = ranges.map(|(table, range)| Ok((self.catalog.get_watched_keyspace(table, after)?, table, range)));
         let watch = if let Query::Watch(watch) = query { Some(watch) } else { None };
-        let mut collector = Collector {
+        Ok(Collector {
             ranges: ranges.collect::<Result<_, InvalidInput>>()?,
             last_writes: watch.filter(|watch| watch.include_previous).map(|_| HashMap::default()),
             skipped_count: watch.map_or(0, |watch| watch.skipped_count),
@@ -86,38 +127,35 @@ impl Snapshot {
                 time: self.time,
                 is_partial: false,
                 is_single_table: watch.is_none(),
+                selection: watch.and_then(WatchQuery::to_selection),
             },
-        };
-        for batch in batches {
-            for (position, entry) in batch.iter_entry_refs().skip_while(|(position, _)| *position <= after) {
-                assert!(position > collector.page.position, "the batches of a change feed are in log order");
-                collector.add_entry(position, entry, batch);
-                if collector.change_count >= MAX_PAGE_ROWS || collector.byte_count > MAX_PAGE_BYTES {
-                    return Ok(collector.page);
-                }
-            }
-        }
-        Ok(collector.page)
+        })
     }
 }
 
 impl<'a> Collector<'a> {
-    fn add_entry(&mut self, position: Position, entry: EntryRef<'a>, batch: &Batch) {
+    fn covers(&self, batch: &Batch, effect_index: usize) -> bool {
+        let keyspace = batch.entries.get_effect_locations()[effect_index].keyspace;
+        self.ranges.iter().any(|(watched, _, range)| {
+            *watched == keyspace && range.contains_encoded(batch.entries.get_effect_key(effect_index))
+        })
+    }
+
+    /// `writes` are those of the entry that the watch covers.
+    fn add_entry(&mut self, batch: &'a Batch, entry_index: usize, writes: &[RowWrite]) {
+        let (position, entry) = (batch.first_position + entry_index as u64, batch.entries.get_entry(entry_index));
+        assert!(position > self.page.position, "the batches of a change feed are in log order");
         (self.page.position, self.page.time) = (position, batch.time);
         let mut skipped_count = std::mem::take(&mut self.skipped_count);
-        let is_watched = |keyspace: KeyspaceId| self.ranges.iter().any(|(watched, ..)| *watched == keyspace);
-        if !entry.get_effect_locations().iter().any(|location| is_watched(location.keyspace)) {
-            return;
-        }
-        let expired_keys = list_expired_keys(entry, batch.time);
-        let mut changes = Vec::new();
-        for effect in entry.iter_effects() {
+        let mut changes = Vec::with_capacity(writes.len());
+        for write in writes {
+            let effect = batch.entries.get_effect(write.effect_index as usize);
             let Some(table) = self.find_table(effect) else { continue };
             let row_key = (effect.keyspace, effect.key);
             let value =
                 effect.to_value(Some(batch.entries.get_buffer())).map(|value| value.into_inline().expect(INLINED));
             let is_reclaimed = entry.get_intent().is_none() && !matches!(value, Some(StoredValue::Live { .. }));
-            let has_expired = is_reclaimed || expired_keys.binary_search(&row_key).is_ok();
+            let has_expired = is_reclaimed || write.replaces_expired_row;
             let kind = match value {
                 Some(StoredValue::Live { value, expires_at }) => Some(TableChangeKind::Put { value, expires_at }),
                 Some(StoredValue::Tombstone) | None => (!has_expired).then_some(TableChangeKind::Delete),
@@ -162,29 +200,7 @@ impl<'a> Collector<'a> {
     }
 }
 
-/// The rows that had expired at `time` and whose expiry entries `entry` removes, sorted.
-fn list_expired_keys(entry: EntryRef<'_>, time: Timestamp) -> Vec<RowKey<'_>> {
-    if entry.get_effect_locations().iter().all(|location| location.keyspace != EXPIRIES) {
-        return Vec::new();
-    }
-    // The entry that a write adds has a later time.
-    let effects = entry.iter_effects().filter(|effect| effect.keyspace == EXPIRIES && get_key_time(effect.key) <= time);
-    let mut keys: Vec<_> =
-        effects.map(|effect| (get_expiring_keyspace(effect.key), get_expiring_key(effect.key))).collect();
-    keys.sort_unstable();
-    keys
-}
-
 impl ChangePage {
-    pub fn is_empty(&self) -> bool {
-        self.change_sets.is_empty()
-    }
-
-    /// The position up to which the log was examined.
-    pub fn get_position(&self) -> Position {
-        self.position
-    }
-
     /// The position whose state [`Self::load_previous`] reads; `None` if it has nothing to read.
     pub fn get_previous_position(&self) -> Option<Position> {
         self.change_sets.first().filter(|_| !self.unread_keys.is_empty()).map(|first| Position(first.position.0 - 1))
@@ -232,9 +248,20 @@ impl ChangePage {
             let result = QueryResult::Changes(self.change_sets.into_iter().map(convert_to_single_table).collect());
             return ReadResponse { position: self.position, time: self.time, result };
         }
+        self.select_fields();
         self.limit_size();
         let result = QueryResult::Watch { change_sets: self.change_sets, is_partial: self.is_partial };
         ReadResponse { position: self.position, time: self.time, result }
+    }
+
+    fn select_fields(&mut self) {
+        let Some(mut selector) = self.selection.as_ref().map(RowSelector::new) else { return };
+        for TableChange { kind, previous, .. } in self.change_sets.iter_mut().flat_map(|set| &mut set.changes) {
+            let new_value = if let TableChangeKind::Put { value, .. } = kind { Some(value) } else { None };
+            for value in new_value.into_iter().chain(previous.as_mut().map(|row| &mut row.value)) {
+                *value = selector.select_value(value.clone()).expect("a watch has no filter");
+            }
+        }
     }
 
     /// Ends the page with the change that takes it past `MAX_PAGE_BYTES`.

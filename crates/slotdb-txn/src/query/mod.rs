@@ -8,6 +8,7 @@ mod conflicts;
 mod key_verdict;
 mod page;
 pub(crate) mod rejected_row;
+pub(crate) mod row_writes;
 mod rows;
 mod scan;
 mod split;
@@ -56,7 +57,7 @@ impl Snapshot {
             Query::PurgeCheck { position } => {
                 self.catalog.check_purge_version(*position).map(|()| QueryResult::PurgeCheck)?
             }
-            Query::WrittenHeads | Query::IsCommitted { .. } | Query::Mirror { .. } => {
+            Query::WrittenHeads | Query::IsCommitted { .. } | Query::Mirror { .. } | Query::WatchProgress => {
                 return Err(InvalidInput::new("the end of the log cannot be read from a snapshot").into());
             }
             Query::KeyVerdict { idempotency_key } => self.find_key_verdict(idempotency_key).await?,

@@ -64,6 +64,10 @@ impl Snapshot {
         self.stack.values.has_missing_segment()
     }
 
+    pub fn get_catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
     pub fn get_checkpoint_position(&self) -> Position {
         self.stack.checkpoint.get_position()
     }

@@ -64,6 +64,7 @@ impl WriteSummary {
             | Query::Mirror { .. }
             | Query::WrittenHeads
             | Query::IsCommitted { .. }
+            | Query::WatchProgress
             | Query::SplitKeys { .. }
             | Query::TableCreation { .. }
             | Query::Results { .. } => return Ok(false),

@@ -77,7 +77,7 @@ impl BatchWrites {
 }
 
 /// The keys of `keyspace` that `batches` write, in log order.
-pub fn iter_written_keys(batches: &[BatchWrites], keyspace: KeyspaceId) -> impl Iterator<Item = &[u8]> {
+fn iter_written_keys(batches: &[BatchWrites], keyspace: KeyspaceId) -> impl Iterator<Item = &[u8]> {
     batches.iter().flat_map(move |batch| batch.iter_keys(keyspace))
 }
 

@@ -14,7 +14,9 @@ mod schema;
 mod serializable;
 mod transaction;
 mod update;
+mod view;
 mod watch;
+mod watch_snapshot;
 mod write;
 
 pub use cursor::CursorPage;
@@ -29,6 +31,7 @@ pub use serializable::ReadWriteTransaction;
 use slotdb_format::time::convert_to_ms;
 pub use transaction::TransactionBuilder;
 pub use update::create_field_updates;
+pub use view::View;
 pub use watch::{Watch, WatchItem, WatchOptions};
 pub use write::{InsertReceipt, Verdict, WriteReport};
 

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::{Database, create_mismatch_error};
 use crate::runtime::{StartedRequest, Timeout};
-use crate::{Check, Consistency, FieldFilter, InvalidInput, Key, KeyRange, Position, Result, Row};
+use crate::{Check, Consistency, FieldFilter, InvalidInput, Key, KeyRange, Position, Result, Row, Timestamp};
 
 pub(super) const DEFAULT_PAGE_ROWS: usize = 1000;
 
@@ -35,6 +35,11 @@ pub fn create_deleted_range(
         ));
     }
     Ok(create_key_range(prefix, start, end))
+}
+
+/// The member names of each dot-separated path.
+pub(super) fn split_paths(paths: impl IntoIterator<Item = impl AsRef<str>>) -> Vec<Vec<String>> {
+    paths.into_iter().map(|path| path.as_ref().split('.').map(str::to_owned).collect()).collect()
 }
 
 /// Which rows to read, and in which order.
@@ -83,8 +88,7 @@ impl Scan {
 
     /// Each value is an object with only the fields at the dot-separated `paths`. It omits those that the row lacks.
     pub fn fields(self, paths: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
-        let paths = paths.into_iter().map(|path| path.as_ref().split('.').map(str::to_owned).collect());
-        self.with_output(ScanOutput::Fields(paths.collect()))
+        self.with_output(ScanOutput::Fields(split_paths(paths)))
     }
 
     /// As [`Self::fields`], for top-level members whose `names` may contain dots.
@@ -122,6 +126,7 @@ pub struct Page {
     pub rows: Vec<Row>,
     /// The position of the snapshot.
     pub position: Position,
+    pub(super) time: Timestamp,
     table: Name,
     index: Option<Name>,
     /// The part of the scan's range in which `rows` are all the rows.
@@ -131,6 +136,12 @@ pub struct Page {
 }
 
 impl Page {
+    /// `rows` are all that `scan`, which has no index, returns at `position`.
+    pub(super) fn from_rows(scan: &Scan, rows: Vec<Row>, position: Position, time: Timestamp) -> Self {
+        let (table, covered_range, row_count) = (scan.table.clone(), scan.range.clone(), rows.len() as u64);
+        Self { rows, position, time, table, index: None, covered_range, row_count }
+    }
+
     /// A check that no row in the range that this page covers has changed since the snapshot.
     /// The fold of one of the reader's own inserts counts as a change.
     pub fn to_check(&self) -> Check {
@@ -168,14 +179,7 @@ impl Database {
 
     /// Reads all pages into memory and returns them as one.
     pub async fn scan(&self, scan: Scan) -> Result<Page> {
-        let mut pages = self.scan_incrementally(scan);
-        let mut merged_page = pages.next_page().await?.ok_or_else(create_mismatch_error)?;
-        while let Some(page) = pages.next_page().await? {
-            merged_page.rows.extend(page.rows);
-            merged_page.row_count += page.row_count;
-            merged_page.covered_range = page.covered_range;
-        }
-        Ok(merged_page)
+        self.scan_incrementally(scan).read_merged_page().await
     }
 
     /// The number of rows that [`Self::scan`] would return. No row leaves the node.
@@ -255,11 +259,23 @@ impl Pages {
         Ok(Some(Page {
             rows,
             position: response.position,
+            time: response.time,
             table: scan.table,
             index: scan.index,
             covered_range,
             row_count,
         }))
+    }
+
+    /// All pages of [`Database::scan_incrementally`], as one.
+    pub(super) async fn read_merged_page(&mut self) -> Result<Page> {
+        let mut merged_page = self.next_page().await?.ok_or_else(create_mismatch_error)?;
+        while let Some(page) = self.next_page().await? {
+            merged_page.rows.extend(page.rows);
+            merged_page.row_count += page.row_count;
+            merged_page.covered_range = page.covered_range;
+        }
+        Ok(merged_page)
     }
 
     /// Whether the last page has been returned.

@@ -1,21 +1,25 @@
 //! An ordered feed of committed changes.
 //!
-//! The feed is a loop of reads, each for the changes after the position that the last one reached.
-//! Nodes keep nothing for it, so failover needs no extra step and a slow consumer delays no one.
+//! The feed is a series of requests, each for the changes after the position that the last one reached. A node pushes
+//! the changes of a request until they fill its window. The next one starts only when the caller asks for more, so a
+//! slow consumer holds one window and delays no one, and failover needs no extra step.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use futures::Stream;
-use futures::future::BoxFuture;
+use futures::{FutureExt, Stream};
+use slotdb_client::{Reply, WatchProgress};
+use slotdb_format::limits::{MAX_PAGE_BYTES, MAX_WATCH_WAIT};
 use slotdb_format::model::{Name, Query, QueryResult, ReadResponse, WatchQuery};
+use tokio::time::Instant;
 
+use super::scan::split_paths;
+use super::watch_snapshot::SnapshotReader;
 use super::{Database, create_mismatch_error};
-use crate::runtime::ProcessIdentity;
+use crate::runtime::{PushOptions, WatchEvent, WatchReceiver};
 use crate::{ChangeSet, Consistency, KeyRange, Position, Result, TableChange, TableChangeSet};
 
-/// How long a node holds a read of changes while there are none.
-const LONG_POLL_DURATION: Duration = Duration::from_secs(1);
+const DEFAULT_WINDOW_BYTES: u32 = 256 << 10;
 
 /// Which rows [`Database::watch_tables`] follows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -23,6 +27,8 @@ const LONG_POLL_DURATION: Duration = Duration::from_secs(1);
 pub struct WatchOptions {
     ranges: Vec<(Name, KeyRange)>,
     include_previous: bool,
+    fields: Option<Vec<Vec<String>>>,
+    coalescing_interval: Option<Duration>,
 }
 
 impl WatchOptions {
@@ -41,13 +47,28 @@ impl WatchOptions {
         Self { include_previous, ..self }
     }
 
+    /// As [`super::Scan::fields`], for new and previous rows. A write that changes none of them is still delivered.
+    pub fn fields(self, paths: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
+        Self { fields: Some(split_paths(paths)), ..self }
+    }
+
+    /// Returns at most one change set in each `interval`, unless more than a page of changes is waiting. It covers whole
+    /// transactions, and has the last change of each row with the previous row of its first.
+    pub fn coalesce(self, interval: Duration) -> Self {
+        Self { coalescing_interval: Some(interval), ..self }
+    }
+
     /// The errors that the first read of a watch would give without any state.
     pub fn validate(&self) -> Result<()> {
         Ok(self.clone().into_query(Position(0)).validate()?)
     }
 
     fn into_query(self, after: Position) -> WatchQuery {
-        WatchQuery { ranges: self.ranges, after, skipped_count: 0, include_previous: self.include_previous }
+        WatchQuery {
+            include_previous: self.include_previous,
+            fields: self.fields,
+            ..WatchQuery::new(self.ranges, after)
+        }
     }
 
     pub fn get_ranges(&self) -> &[(Name, KeyRange)] {
@@ -66,9 +87,15 @@ pub struct Watch<T = ChangeSet> {
     partial: Option<TableChangeSet>,
     /// An entry's position, and how many of its changes [`Self::take_partial_changes`] has removed from `partial`.
     taken_changes: (Position, usize),
-    /// The read in flight and the process that started it. It outlives a dropped `next_change_set`,
-    /// so that a caller with a short timeout neither multiplies reads nor misses their errors.
-    pending_read: Option<(ProcessIdentity, BoxFuture<'static, Result<ReadResponse>>)>,
+    /// The request in flight. It outlives a dropped `next_change_set`, so that a caller with a short timeout neither
+    /// multiplies requests nor misses their errors.
+    receiver: Option<WatchReceiver>,
+    push_options: PushOptions,
+    /// Until it is finished.
+    snapshot: Option<Box<SnapshotReader>>,
+    coalescing_interval: Option<Duration>,
+    /// When the last coalesced change set was returned.
+    coalesced_at: Option<Instant>,
 }
 
 /// What a [`Watch`] returns.
@@ -78,6 +105,15 @@ pub trait WatchItem: Sized + Send + 'static {
     /// The complete change sets of `result`, which continues `partial`. `None` if it is the result of another query.
     #[doc(hidden)]
     fn assemble_result(result: QueryResult, partial: &mut Option<TableChangeSet>) -> Option<Vec<Self>>;
+
+    /// Only a watch with [`WatchOptions::coalesce`] uses this and the next method.
+    #[doc(hidden)]
+    fn coalesce_items(_: &mut VecDeque<Self>) {}
+
+    #[doc(hidden)]
+    fn get_byte_count(&self) -> usize {
+        0
+    }
 }
 
 impl WatchItem for ChangeSet {
@@ -93,6 +129,14 @@ impl WatchItem for ChangeSet {
 impl WatchItem for TableChangeSet {
     fn get_position(&self) -> Position {
         self.position
+    }
+
+    fn coalesce_items(items: &mut VecDeque<Self>) {
+        *items = Self::coalesce_change_sets(std::mem::take(items)).into_iter().collect();
+    }
+
+    fn get_byte_count(&self) -> usize {
+        self.changes.iter().map(|change| size_of::<TableChange>() + change.get_byte_count()).sum()
     }
 
     fn assemble_result(result: QueryResult, partial: &mut Option<TableChangeSet>) -> Option<Vec<Self>> {
@@ -118,11 +162,21 @@ impl Database {
 
     /// Watches several tables in one order, and tells an expiry from a deletion.
     pub fn watch_tables(&self, options: WatchOptions, after: Position) -> Watch<TableChangeSet> {
-        self.create_watch(Query::Watch(options.into_query(after)))
+        Watch {
+            coalescing_interval: options.coalescing_interval,
+            ..self.create_watch(Query::Watch(options.into_query(after)))
+        }
+    }
+
+    /// As [`Self::watch_tables`], but the first change set has a put for each row of the ranges, and may be empty. It is
+    /// read with this handle's consistency. The resume position is 0 until it has been returned.
+    pub fn watch_from_snapshot(&self, options: WatchOptions) -> Watch<TableChangeSet> {
+        let snapshot = Some(Box::new(SnapshotReader::new(self, options.clone().into_query(Position(0)))));
+        Watch { snapshot, ..self.watch_tables(options, Position(0)) }
     }
 
     fn create_watch<T>(&self, query: Query) -> Watch<T> {
-        let timeout = self.timeout.saturating_add(LONG_POLL_DURATION);
+        let timeout = self.timeout.saturating_add(MAX_WATCH_WAIT);
         let database = Self { timeout, consistency: Consistency::Local, ..self.with_slow_pages() };
         Watch {
             database,
@@ -130,7 +184,11 @@ impl Database {
             buffered: VecDeque::new(),
             partial: None,
             taken_changes: (Position(0), 0),
-            pending_read: None,
+            receiver: None,
+            push_options: PushOptions { window_bytes: DEFAULT_WINDOW_BYTES, is_view: false },
+            snapshot: None,
+            coalescing_interval: None,
+            coalesced_at: None,
         }
     }
 }
@@ -140,34 +198,114 @@ impl<T: WatchItem> Watch<T> {
     /// without a gap or a repeat.
     pub async fn next_change_set(&mut self) -> Result<T> {
         loop {
-            if let Some(change_set) = self.next_change_set_or_progress().await? {
+            if let Some(change_set) = self.read_change_set(false).await? {
                 return Ok(change_set);
             }
         }
     }
 
-    /// Like [`Self::next_change_set`], but returns `None` after each read that completes no change set, about
-    /// once a second. The resume position may then have advanced. A caller that stores it each time
+    /// Like [`Self::next_change_set`], but also returns `None`, about once a second while there are no
+    /// changes. The resume position may then have advanced. A caller that stores it each time
     /// can resume although the ranges were idle for longer than the history retention.
     pub async fn next_change_set_or_progress(&mut self) -> Result<Option<T>> {
+        self.read_change_set(true).await
+    }
+
+    async fn read_change_set(&mut self, returns_progress: bool) -> Result<Option<T>> {
         if self.buffered.is_empty() {
-            self.read_changes().await?;
+            self.read_changes(returns_progress).await?;
+        }
+        // The rest of a transaction whose start was taken must keep its position.
+        let is_whole = self.buffered.front().is_some_and(|first| first.get_position() != self.taken_changes.0);
+        if let Some(interval) = self.coalescing_interval.filter(|_| is_whole) {
+            Box::pin(self.coalesce_changes(interval)).await?;
         }
         Ok(self.buffered.pop_front())
     }
 
-    async fn read_changes(&mut self) -> Result<()> {
-        let process = ProcessIdentity::get_current();
-        self.pending_read.take_if(|(owner, _)| *owner != process);
-        let (_, read) = self.pending_read.get_or_insert_with(|| {
-            let (database, query) = (self.database.clone(), self.query.clone());
-            (process, Box::pin(async move { database.query(query).await }))
+    /// Reads until `interval` has passed since the last change set. The first one, which may be a snapshot, does not wait.
+    async fn coalesce_changes(&mut self, interval: Duration) -> Result<()> {
+        let (mut byte_count, mut counted_length) = (0, 0);
+        while let Some(coalesced_at) = self.coalesced_at {
+            byte_count += self.buffered.range(counted_length..).map(T::get_byte_count).sum::<usize>();
+            counted_length = self.buffered.len();
+            if byte_count + self.get_partial_bytes() > MAX_PAGE_BYTES {
+                break;
+            }
+            match tokio::time::timeout(interval.saturating_sub(coalesced_at.elapsed()), self.read_changes(false)).await
+            {
+                Ok(result) => result?,
+                Err(_) => break,
+            }
+        }
+        T::coalesce_items(&mut self.buffered);
+        self.coalesced_at = Some(Instant::now());
+        Ok(())
+    }
+
+    pub(super) fn into_view_watch(self) -> Self {
+        Self { push_options: PushOptions { is_view: true, ..self.push_options }, ..self }
+    }
+
+    /// As [`Self::next_change_set`], without waiting.
+    pub(super) fn take_received_change_set(&mut self) -> Result<Option<T>> {
+        while self.buffered.is_empty() && self.read_changes(false).now_or_never().transpose()?.is_some() {}
+        Ok(self.buffered.pop_front())
+    }
+
+    /// See [`WatchReceiver::get_progress`]. It is also `None` while there are change sets to return.
+    pub(super) fn get_progress(&self, instant: Instant) -> Option<(WatchProgress, slotdb_format::time::Instant)> {
+        self.receiver
+            .as_ref()
+            .filter(|receiver| receiver.is_usable() && self.buffered.is_empty())?
+            .get_progress(instant)
+    }
+
+    /// Limits the changes that a node sends before they are asked for.
+    #[doc(hidden)]
+    pub fn with_window_bytes(self, window_bytes: u32) -> Self {
+        Self { push_options: PushOptions { window_bytes, ..self.push_options }, ..self }
+    }
+
+    /// Waits for one response, or with `returns_progress` at most for the next progress.
+    async fn read_changes(&mut self, returns_progress: bool) -> Result<()> {
+        if let Some(snapshot) = &mut self.snapshot {
+            let response = Box::pin(snapshot.read_part()).await?;
+            self.snapshot.take_if(|snapshot| snapshot.is_finished());
+            return self.add_response(response);
+        }
+        self.receiver.take_if(|receiver| !receiver.is_usable());
+        // A forked child continues from here.
+        self.query.advance_watch(self.get_resume_position());
+        let receiver = self.receiver.get_or_insert_with(|| {
+            let request = self.database.create_read_request(self.query.clone(), Some(Vec::new()));
+            self.database.sessions.open_watch(request, self.database.timeout, self.push_options)
         });
-        let result = read.await;
-        self.pending_read = None;
-        let response = result?;
-        self.buffered =
-            T::assemble_result(response.result, &mut self.partial).ok_or_else(create_mismatch_error)?.into();
+        receiver.wait_for_event(returns_progress).await;
+        match receiver.take_event() {
+            None => Ok(()),
+            Some(WatchEvent::Page(response)) => self.add_response(response),
+            Some(WatchEvent::Complete(result)) => {
+                self.receiver = None;
+                match result? {
+                    Reply::Read { response, .. } => self.add_response(response),
+                    Reply::WatchInterrupted(position) => {
+                        self.query.advance_watch(position);
+                        Ok(())
+                    }
+                    _ => Err(create_mismatch_error()),
+                }
+            }
+        }
+    }
+
+    fn add_response(&mut self, response: ReadResponse) -> Result<()> {
+        let change_sets = T::assemble_result(response.result, &mut self.partial).ok_or_else(create_mismatch_error)?;
+        // Replacing an empty buffer frees the capacity that a large page has needed.
+        match self.buffered.is_empty() {
+            true => self.buffered = change_sets.into(),
+            false => self.buffered.extend(change_sets),
+        }
         self.query.advance_watch(response.position);
         if let Query::Watch(watch) = &mut self.query {
             let count_changes = |partial: &TableChangeSet| count_read_changes(partial, self.taken_changes) as u32;
@@ -178,8 +316,12 @@ impl<T: WatchItem> Watch<T> {
 
     /// The `after` with which a new watch continues where this one is.
     pub fn get_resume_position(&self) -> Position {
-        let unreturned_position = self.buffered.front().map(|change_set| Position(change_set.get_position().0 - 1));
-        unreturned_position.or(self.query.get_watch_position()).expect("the query is a watch")
+        if let Some(change_set) = self.buffered.front() {
+            return Position(change_set.get_position().0 - 1);
+        }
+        let position = self.query.get_watch_position().expect("the query is a watch");
+        let receiver = self.receiver.as_ref().filter(|receiver| receiver.is_usable());
+        receiver.map_or(position, |receiver| receiver.get_position().max(position))
     }
 
     /// Size of the changes that have been read of a transaction too large for one response.

@@ -7,7 +7,7 @@ use slotdb_format::ids::DatabaseId;
 use slotdb_format::model::InvalidInput;
 #[cfg(feature = "embedded")]
 use slotdb_format::wire::CLIENT_PROTOCOL_VERSION;
-use slotdb_format::wire::Hello;
+use slotdb_format::wire::{Hello, validate_application_name};
 use slotdb_format::writer_day::WriterOwner;
 use slotdb_net::{ClientTls, Connection, NetError, connect_to_any, negotiate_protocol, open_socket};
 use tokio::net::TcpStream;
@@ -29,6 +29,7 @@ pub(crate) struct Connector {
     token: Option<String>,
     /// See [`ConnectOptions::discover_nodes`].
     pub(super) discovers_nodes: bool,
+    pub(super) application_name: Option<String>,
     /// See [`ConnectOptions::database_id`].
     pinned_id: Option<DatabaseId>,
     /// `pinned_id`, or else the database that all answering addresses served before the first request was sent.
@@ -58,6 +59,7 @@ enum Target {
 
 impl Connector {
     pub fn for_addresses(addresses: Vec<String>, options: &ConnectOptions) -> Result<Self, InvalidInput> {
+        options.application_name.as_deref().map_or(Ok(()), validate_application_name)?;
         if addresses.is_empty() {
             return Err(InvalidInput::new("addresses is empty; give at least one node as host:port"));
         }
@@ -91,7 +93,17 @@ impl Connector {
 
     fn new(target: Target, options: &ConnectOptions) -> Self {
         let database_id = options.database_id.map(Box::new).map_or_else(OnceBox::new, OnceBox::with_value);
-        Self { target, tls: None, token: None, discovers_nodes: false, pinned_id: options.database_id, database_id }
+        // The client of an embedded node cannot report an invalid name, and the node would disconnect it.
+        let application_name = options.application_name.clone().filter(|name| validate_application_name(name).is_ok());
+        Self {
+            target,
+            application_name,
+            tls: None,
+            token: None,
+            discovers_nodes: false,
+            pinned_id: options.database_id,
+            database_id,
+        }
     }
 
     #[cfg(feature = "embedded")]

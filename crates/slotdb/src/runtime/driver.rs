@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use slotdb_client::{Client, ClientOutput, CloseReason, RefusalReason, SequentialMap};
 use slotdb_format::collections::HashMap;
-use slotdb_format::ids::{ConnectionId, DatabaseId, IntentId, Position};
+use slotdb_format::ids::{ConnectionId, DatabaseId, IntentId, Position, RequestId};
 use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::model::InvalidInput;
 use slotdb_format::time::Instant;
@@ -24,6 +24,8 @@ use super::command::{Command, Completion};
 use super::connector::{Handshake, HandshakeResult, Reactor};
 use super::survey::Survey;
 use super::timer::Timer;
+use super::watch_channel::{WatchEvent, WatchSender};
+use super::watch_state::WatchStatePublisher;
 use super::{Connector, generate_random};
 
 /// No further request is encoded while this much is unwritten. It stays in the state machine,
@@ -44,6 +46,8 @@ pub(super) struct Driver {
     command_buffer: Vec<Command>,
     /// By request id.
     responders: SequentialMap<(Option<IntentId>, oneshot::Sender<Completion>)>,
+    watch_senders: HashMap<RequestId, WatchSender>,
+    watch_state: WatchStatePublisher,
     /// Several exist while the client moves to another node, or tries learned ones.
     sockets: Vec<Socket>,
     /// By node index, the oldest connection attempt that timed out. It continues beside later attempts, so that
@@ -77,6 +81,7 @@ impl Driver {
         reactor: Reactor,
         last_position: Arc<AtomicU64>,
         commands: mpsc::UnboundedReceiver<Command>,
+        watch_state: WatchStatePublisher,
     ) -> Self {
         Self {
             client,
@@ -87,10 +92,12 @@ impl Driver {
             commands,
             command_buffer: Vec::new(),
             responders: SequentialMap::default(),
+            watch_senders: HashMap::default(),
             sockets: Vec::new(),
             slow_attempts: HashMap::default(),
             first_address_index: generate_random() as usize,
-            origin: tokio::time::Instant::now(),
+            origin: watch_state.origin,
+            watch_state,
             timer: Timer::new(),
             is_closed: false,
         }
@@ -166,8 +173,11 @@ impl Driver {
                     slow_result.filter(Result::is_ok).map_or_else(|| future.as_mut().poll(context), Poll::Ready);
                 let Poll::Ready(handshake) = result? else { return Ok(false) };
                 node_index.iter().for_each(|node_index| self.survey.record_connection(now, *node_index, &handshake));
-                let Handshake { connection, database_id, .. } = handshake;
-                let adapter = ClientAdapter::for_version(connection.protocol_version);
+                let Handshake { mut connection, database_id, .. } = handshake;
+                let mut adapter = ClientAdapter::for_version(connection.protocol_version);
+                if let Some(name) = self.connector.application_name.clone() {
+                    queue_request(&mut connection.writer, adapter.as_mut(), ClientRequest::SetApplicationName(name))?;
+                }
                 *state = SocketState::Open { connection, adapter, database_id, is_write_blocked: false };
                 self.slow_attempts.clear();
                 self.client.handle_connected(now, *connection_id);
@@ -276,7 +286,21 @@ impl Driver {
                         Err(error) => _ = responder.send(Completion { intent_id: None, result: Err(error) }),
                     }
                 }
-                Command::Start { .. } | Command::Close => self.is_closed = true,
+                Command::OpenWatch { request, start, timeout, options, sender } if !self.is_closed => {
+                    match self.client.start_request(self.convert_instant(start), request, timeout) {
+                        Ok(started) => {
+                            self.client.allow_slow_download(started.request_id);
+                            self.client.allow_push(started.request_id, options.window_bytes, options.is_view);
+                            sender.0.lock().request_id = Some(started.request_id);
+                            self.watch_senders.insert(started.request_id, sender);
+                        }
+                        Err(error) => sender.send_event(WatchEvent::Complete(Err(error))),
+                    }
+                }
+                Command::CloseWatch(queue) => {
+                    queue.lock().request_id.into_iter().for_each(|id| self.client.close_watch(id))
+                }
+                Command::Start { .. } | Command::OpenWatch { .. } | Command::Close => self.is_closed = true,
             }
         }
         self.command_buffer = commands;
@@ -286,6 +310,10 @@ impl Driver {
     /// Returns whether a connection attempt has started and must be polled.
     fn apply_outputs(&mut self) -> bool {
         self.last_position.fetch_max(self.client.get_last_position().0, Ordering::AcqRel);
+        self.watch_state.publish_unfolded_tables(self.client.list_unfolded_tables());
+        if !self.watch_senders.is_empty() {
+            self.watch_state.compare_clocks(self.convert_instant(tokio::time::Instant::now()));
+        }
         let mut is_connecting = false;
         while let Some(output) = self.client.poll_output() {
             match output {
@@ -314,7 +342,15 @@ impl Driver {
                 ClientOutput::Complete { request_id, result } => {
                     if let Some((intent_id, responder)) = self.responders.remove(request_id.0) {
                         _ = responder.send(Completion { intent_id, result });
+                    } else if let Some(sender) = self.watch_senders.remove(&request_id) {
+                        sender.send_event(WatchEvent::Complete(result));
                     }
+                }
+                ClientOutput::WatchPage { request_id, response } => {
+                    self.watch_senders[&request_id].send_event(WatchEvent::Page(response));
+                }
+                ClientOutput::WatchProgress { progress, is_periodic } => {
+                    self.watch_state.publish_progress(progress, is_periodic);
                 }
                 ClientOutput::Reissued { request_id, intent_id } => {
                     self.responders.get_mut(request_id.0).into_iter().for_each(|entry| entry.0 = Some(intent_id));
@@ -359,7 +395,10 @@ fn queue_request(
     adapter: Option<&mut ClientAdapter>,
     request: ClientRequest,
 ) -> Result<Option<ClientResponse>, NetError> {
-    let read_id = if let ClientRequest::Read { request_id, .. } = request { Some(request_id) } else { None };
+    let read_id = match request {
+        ClientRequest::Read { request_id, .. } | ClientRequest::OpenWatch { request_id, .. } => Some(request_id),
+        _ => None,
+    };
     let result = match adapter {
         None => writer.queue_message(&request),
         Some(adapter) => match adapter.encode_request(request) {

@@ -11,6 +11,8 @@ mod process;
 mod session;
 mod survey;
 mod timer;
+mod watch_channel;
+mod watch_state;
 
 pub(crate) use command::{Completion, Timeout};
 pub(crate) use connector::Connector;
@@ -18,6 +20,7 @@ pub(crate) use mutex::Mutex;
 pub use options::ConnectOptions;
 pub use process::ProcessIdentity;
 pub(crate) use session::{Sessions, StartedRequest};
+pub(crate) use watch_channel::{PushOptions, WatchEvent, WatchReceiver};
 
 /// Reads the operating system's generator, because a user-space one repeats itself after a fork.
 pub(crate) fn generate_random() -> u128 {

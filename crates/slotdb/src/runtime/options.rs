@@ -26,6 +26,8 @@ pub struct ConnectOptions {
     /// How inserts become durable.
     pub route: Route,
     pub limits: ClientLimits,
+    /// How `slotdb status` and the metrics name this client: up to 64 bytes.
+    pub application_name: Option<String>,
 }
 
 impl Default for ConnectOptions {
@@ -39,6 +41,7 @@ impl Default for ConnectOptions {
             timeout: DEFAULT_TIMEOUT,
             route: Route::default(),
             limits: ClientLimits::default(),
+            application_name: None,
         }
     }
 }

@@ -6,17 +6,20 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use once_cell::race::OnceBox;
 use slotdb_client::{Client, ClientConfig, ClientLimits, RefusalReason, Reply, Request};
 use slotdb_format::ids::Position;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::coop;
 use tokio::time::Instant;
 
 use super::command::{Command, Completion, Timeout};
 use super::connector::Reactor;
 use super::driver::Driver;
+use super::watch_channel::{PushOptions, WatchReceiver, WatchSender};
+use super::watch_state::{WatchState, WatchStatePublisher};
 use super::{Connector, ProcessIdentity, generate_random};
 use crate::Result;
 
@@ -30,6 +33,7 @@ pub(crate) struct Sessions {
 struct Session {
     process: ProcessIdentity,
     commands: Option<mpsc::UnboundedSender<Command>>,
+    watch_state: watch::Receiver<WatchState>,
     /// The session of a descendant process, in that process's copy of the memory.
     next: OnceBox<Session>,
 }
@@ -82,6 +86,23 @@ impl Sessions {
         Some(StartedRequest { process: session.process, receiver })
     }
 
+    /// Starts a read of changes, whose pages the node pushes. Its `timeout` ends with the first page.
+    pub fn open_watch(&self, request: Request, timeout: Duration, options: PushOptions) -> WatchReceiver {
+        let Session { process, commands, watch_state, .. } = self.get_session();
+        let (sender, mut state) = (WatchSender(Arc::default()), watch_state.clone());
+        state.mark_unchanged();
+        let receiver = WatchReceiver { process: *process, queue: sender.0.clone(), state, commands: commands.clone() };
+        if let Some(commands) = commands {
+            _ = commands.send(Command::OpenWatch { request, start: Instant::now(), timeout, options, sender });
+        }
+        receiver
+    }
+
+    /// If it returns `false`, a later [`Self::get_last_position`] covers the folds of the table's inserts.
+    pub fn has_unfolded_inserts(&self, table: &str) -> bool {
+        self.get_session().watch_state.borrow().unfolded_tables.iter().any(|unfolded| **unfolded == *table)
+    }
+
     pub fn close(&self) {
         if let Some(commands) = &self.get_session().commands {
             _ = commands.send(Command::Close);
@@ -117,8 +138,9 @@ impl Sessions {
                 .with_discovery(self.connector.discovers_nodes);
         let (sender, receiver) = mpsc::unbounded_channel();
         let (connector, last_position) = (self.connector.clone(), self.last_position.clone());
-        spawn_driver(|reactor| Driver::new(client, connector, reactor, last_position, receiver));
-        Session { process, commands: Some(sender), next: OnceBox::new() }
+        let (publisher, watch_state) = WatchStatePublisher::new();
+        spawn_driver(|reactor| Driver::new(client, connector, reactor, last_position, receiver, publisher));
+        Session { process, commands: Some(sender), watch_state, next: OnceBox::new() }
     }
 }
 

@@ -33,6 +33,21 @@ async fn insert_directly(database: &Database, key: i64, cart: &str) {
 }
 
 #[tokio::test]
+async fn unfolded_rows_are_visible_in_their_writers_view() {
+    let cluster = start_cluster().await;
+    let view = cluster.database.view("orders", KeyRange::all());
+    for _ in 0..2 {
+        assert_eq!(view.read_rows().await.unwrap().rows, []);
+    }
+    stall_log(&cluster);
+    insert_directly(&cluster.database, 1, "a").await;
+    assert_eq!(get_integer_keys(&view.read_rows().await.unwrap().rows), [1]);
+    cluster.emulator.clear_faults();
+    let position = cluster.database.wait_until_folded().await.unwrap();
+    assert_eq!(view.read_rows().await.unwrap().rows[0].version, position);
+}
+
+#[tokio::test]
 async fn unfolded_rows_are_visible_to_their_writer_on_every_page() {
     let cluster = start_cluster().await;
     let database = cluster.database.with_consistency(Consistency::Local);

@@ -21,4 +21,5 @@ mod slow_upload;
 mod tokens;
 mod transactions;
 mod values;
+mod views;
 mod watches;

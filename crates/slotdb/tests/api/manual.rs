@@ -109,6 +109,13 @@ async fn run_client_examples() -> Result<(), Error> {
     let change = watch.next_change_set().await?.changes.remove(0);
     assert_eq!(change.previous.map(|row| row.value), Some(json!({"cart": 7}).into()));
 
+    let options = WatchOptions::new().table("seats", KeyRange::prefix(42)).fields(["cart"]);
+    let mut watch = db.watch_from_snapshot(options.coalesce(Duration::from_millis(100)));
+    assert_eq!(watch.next_change_set().await?.changes.len(), 3);
+
+    let view = db.view("seats", KeyRange::prefix((42, "A")));
+    assert_eq!(view.read_rows().await?.rows.len(), 3);
+
     let verdict = match db.transaction().delete("seats", (42, "A", 13)).commit().await {
         Err(Error::OutcomeUnknown { intent_id, .. }) => db.resolve_intent(intent_id).await?,
         result => result?,

@@ -337,7 +337,13 @@ impl Client {
         }
     }
 
-    fn create_read(&self, start_us: u64, consistency: Consistency, position: Position, selection: Selection) -> Read {
+    pub fn create_read(
+        &self,
+        start_us: u64,
+        consistency: Consistency,
+        position: Position,
+        selection: Selection,
+    ) -> Read {
         Read { call: self.end_call(start_us), consistency, is_final: false, position, time: None, selection }
     }
 

@@ -17,6 +17,7 @@ mod overload;
 mod purge;
 mod retirement;
 mod scans;
+mod views;
 mod workload;
 
 use std::path::{Path, PathBuf};
@@ -256,6 +257,11 @@ async fn run_load(
     }
     for client in [&clients[0], &node_clients[0]] {
         tasks.spawn(archive::run_feeds(client.clone(), create_rng(), stop.clone()));
+    }
+    for (client, rotation) in [(&clients[0], 1), (&node_clients[0], 2)] {
+        let create_rng = || StdRng::seed_from_u64(options.seed.rotate_left(rotation));
+        tasks.spawn(views::run_views(client.clone(), create_rng(), stop.clone()));
+        tasks.spawn(views::run_coalesced_watches(client.clone(), create_rng(), stop.clone()));
     }
     clients.extend(node_clients.clone());
     let connect_client =

@@ -180,7 +180,7 @@ impl Oracle {
                 let verdict = Verdict { position: *position, outcome: Outcome::Committed, results, are_results_lost };
                 self.check_verdict(*intent_id, &verdict)
             }
-            ClientResponse::Read { result: Ok(response), .. } => {
+            ClientResponse::Read { result: Ok(response), .. } | ClientResponse::WatchPage { response, .. } => {
                 require!(response.position <= self.get_position(), Durability, "{response:?} is uncommitted");
                 self.reveal_position(response.position);
                 Ok(())

@@ -49,6 +49,14 @@ impl Oracle {
         }
     }
 
+    /// The result of `scan` at `position`. `None` if the model has none.
+    pub fn list_rows(&self, scan: &Query, position: Position) -> Option<Vec<Row>> {
+        match self.evaluator.tables.execute_query(scan, position, &[])? {
+            QueryResult::Page { rows, remaining: None } => Some(rows),
+            _ => None,
+        }
+    }
+
     /// `unfolded` holds the inserts that the client asked the node to merge in.
     pub fn check_read(
         &mut self,

@@ -54,6 +54,8 @@ define_statistics! {
     watched_change_count,
     watched_expiry_count,
     watched_previous_count,
+    pushed_page_count,
+    view_read_count,
     /// Successful reads of past states, and steps of watches, that nodes have answered from the bucket.
     history_read_count,
     history_watch_count,

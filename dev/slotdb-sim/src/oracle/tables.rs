@@ -146,6 +146,7 @@ impl Tables {
             | Query::Mirror { .. }
             | Query::WrittenHeads
             | Query::IsCommitted { .. }
+            | Query::WatchProgress
             | Query::SplitKeys { .. }
             | Query::TableCreation { .. }
             | Query::Changes { .. }

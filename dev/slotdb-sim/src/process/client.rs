@@ -1,18 +1,19 @@
 //! One worker process: the real client, its connection, and the workload that uses it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use slotdb_client::{
     Acknowledgement, Client, ClientConfig, ClientError, ClientLimits, ClientOutput, CloseReason, DEFAULT_TIMEOUT,
-    RefusalReason, Reply, Request,
+    RefusalReason, Reply, Request, WatchProgress,
 };
-use slotdb_format::ids::{ConnectionId, IntentId, RequestId};
-use slotdb_format::model::{Consistency, Query};
+use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId};
+use slotdb_format::model::{Consistency, Query, ReadResponse};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::ClientResponse;
 
 use super::Context;
+use super::view::View;
 use crate::environment::{Host, Packet, SocketId, Timer, get_true_timestamp};
 use crate::oracle::{CheckResult, Session, StartedRead, fail};
 use crate::workload::{Continuation, Step, Workload};
@@ -20,6 +21,9 @@ use crate::workload::{Continuation, Step, Workload};
 const REFUSED_TIME_TEXT: &str = "could select a later write";
 /// The delay before a step that must succeed is tried again.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The position of a watch selects one. `None` is a plain read, as from release 0.4.0.
+const WINDOW_BYTES: [Option<u32>; 4] = [None, Some(100), Some(2000), Some(1 << 20)];
 
 #[derive(Clone, Debug)]
 pub struct ClientSettings {
@@ -59,6 +63,10 @@ pub struct ClientProcess {
     timer: Timer,
     sockets: BTreeMap<ConnectionId, SocketId>,
     pending: BTreeMap<RequestId, (Step, Expectation)>,
+    /// The pending reads that have had a page.
+    open_watches: BTreeSet<RequestId>,
+    views: BTreeMap<RequestId, View>,
+    progress: WatchProgress,
     /// Steps with their start times.
     scheduled_steps: Vec<(Instant, Step)>,
     next_operation_time: Instant,
@@ -84,6 +92,9 @@ impl ClientProcess {
             timer,
             sockets: BTreeMap::new(),
             pending: BTreeMap::new(),
+            open_watches: BTreeSet::new(),
+            views: BTreeMap::new(),
+            progress: WatchProgress::default(),
             scheduled_steps: Vec::new(),
             next_operation_time: Instant(0),
         }
@@ -183,6 +194,13 @@ impl ClientProcess {
                 Expectation::Resolve(*intent_id)
             }
             (Request::Read { query, consistency, .. }, _) => {
+                if let Some(after) = query.get_watch_position().filter(|_| step.continuation == Continuation::Watch)
+                    && let Some(window_bytes) = WINDOW_BYTES[(after.0 / 6) as usize % WINDOW_BYTES.len()]
+                {
+                    let view = View::new(query, &context.oracle);
+                    self.client.allow_push(started.request_id, window_bytes, view.is_some());
+                    self.views.extend(view.map(|view| (started.request_id, view)));
+                }
                 Expectation::Read(context.oracle.start_read(query.clone(), *consistency, &self.session))
             }
             (request, _) => unreachable!("the workload does not start {request:?}"),
@@ -193,9 +211,15 @@ impl ClientProcess {
 
     fn run_client(&mut self, context: &mut Context) -> CheckResult {
         let now = context.environment.get_time();
+        if self.workload.is_stopped {
+            self.open_watches.iter().for_each(|request_id| self.client.close_watch(*request_id));
+        }
         self.client.handle_timeout(now);
         while let Some(output) = self.client.poll_output() {
             self.handle_output(output, context)?;
+        }
+        for view in self.views.values() {
+            view.check_read(&self.client, self.progress, &mut self.session, context)?;
         }
         while let Some((id, request)) = self.client.poll_transmit(now).or_else(|| self.client.poll_secondary_transmit())
         {
@@ -238,7 +262,25 @@ impl ClientProcess {
                     &mut self.session,
                 )?;
             }
-            ClientOutput::Complete { request_id, result } => {
+            ClientOutput::WatchPage { request_id, response } => {
+                self.open_watches.insert(request_id);
+                context.oracle.statistics.pushed_page_count += 1;
+                self.check_page(request_id, &response, context)?;
+                self.views.get_mut(&request_id).into_iter().try_for_each(|view| view.apply_page(&response))?;
+            }
+            ClientOutput::WatchProgress { progress, .. } => {
+                self.progress = progress;
+                for request_id in self.open_watches.clone() {
+                    self.check_page(request_id, &self.create_empty_page(request_id, progress.position), context)?;
+                }
+            }
+            ClientOutput::Complete { request_id, mut result } => {
+                self.views.remove(&request_id);
+                if let (true, &Ok(Reply::WatchInterrupted(position))) = (self.open_watches.remove(&request_id), &result)
+                {
+                    let response = self.create_empty_page(request_id, position);
+                    result = Ok(Reply::Read { response, unfolded: Vec::new() });
+                }
                 let Some((step, expectation)) = self.pending.remove(&request_id) else {
                     fail!(ExactlyOnce, "request {request_id} completed twice, now with {result:?}");
                 };
@@ -246,6 +288,27 @@ impl ClientProcess {
                 self.continue_step(step, result, context)?;
             }
         }
+        Ok(())
+    }
+
+    /// The claim that an open watch has no change up to `position`.
+    fn create_empty_page(&self, request_id: RequestId, position: Position) -> ReadResponse {
+        let Expectation::Read(StartedRead { query, .. }) = &self.pending[&request_id].1 else {
+            unreachable!("a write is open")
+        };
+        let position = position.max(query.get_watch_position().unwrap_or_default());
+        ReadResponse { position, time: Default::default(), result: query.create_empty_changes() }
+    }
+
+    /// Checks the next page of an open watch, and moves the watch past it.
+    fn check_page(&mut self, request_id: RequestId, page: &ReadResponse, context: &mut Context) -> CheckResult {
+        let Some((Step { request: Request::Read { query, .. }, .. }, Expectation::Read(read))) =
+            self.pending.get_mut(&request_id)
+        else {
+            fail!(ExactlyOnce, "request {request_id} got {page:?}, but is no pending read");
+        };
+        context.oracle.check_read(read, page, &[], &mut self.session)?;
+        [query, &mut read.query].into_iter().for_each(|query| query.advance_watch(page.position));
         Ok(())
     }
 

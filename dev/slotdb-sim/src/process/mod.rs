@@ -9,6 +9,8 @@ mod scheduler;
 mod storage;
 mod tasks;
 mod trigger;
+mod view;
+mod watch_hub;
 
 pub use client::{ClientProcess, ClientSettings};
 pub use mirror::{MIRROR_ID, OperatorCommand, PRIMARY_ID};

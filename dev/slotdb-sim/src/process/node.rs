@@ -22,6 +22,7 @@ use slotdb_log::ZonalPolicy;
 use super::peer_requests::PeerExchanges;
 use super::scheduler::SchedulerThread;
 use super::tasks::{TaskResult, Tasks};
+use super::watch_hub::{WatchOutput, WatchThread};
 use super::{CommandKind, Context, EngineSettings, Interruption};
 use crate::environment::{
     Clock, Command, CommandResult, Host, Packet, Random, RetryPolicy, SocketId, StoreCallId, Timer,
@@ -70,6 +71,7 @@ struct Process {
     scheduler: Option<SchedulerThread>,
     mirror_tasks: super::mirror::MirrorTasks,
     serves_mirror: bool,
+    watches: WatchThread,
     /// Below the latest version, the process stands for release 0.4.0.
     max_version: ClusterVersion,
 }
@@ -362,6 +364,22 @@ impl Machine {
                 return Ok(());
             }
         }
+        let is_open = |id| process.endpoints.values().any(|endpoint| *endpoint == Endpoint::Client(id));
+        for output in process.watches.run_step(now.instant, &is_open) {
+            match output {
+                WatchOutput::Respond(connection_id, response) => {
+                    process.send_response(connection_id, response, context)?
+                }
+                WatchOutput::Execute(job) => {
+                    _ = process.handle_output(self.index, Output::ExecuteRead(job), context)?
+                }
+                WatchOutput::Retry(read) => {
+                    process.tasks.start_task(async { TaskResult::Read(ReadOutcome::Retry(read)) })
+                }
+            }
+        }
+        deadline =
+            deadline.min(self.clock.to_true_time(process.watches.deadline.min(now.instant + Duration::from_secs(1))));
         while let Some(result) = process.tasks.poll_result()? {
             let input = match result {
                 TaskResult::Read(ReadOutcome::Respond { connection_id, response }) => {
@@ -494,6 +512,7 @@ impl Process {
             scheduler: None,
             mirror_tasks: super::mirror::MirrorTasks::new(settings.tuning.backlog_bytes),
             serves_mirror: settings.serves_mirror,
+            watches: WatchThread::new(),
             max_version: settings.tuning.max_cluster_version,
         }
     }
@@ -544,6 +563,7 @@ impl Process {
                 self.tasks.start_task(async move { TaskResult::Input(Input::Decoded(job.execute())) })
             }
             Output::ExecuteRead(job) => self.tasks.start_task(async move { TaskResult::Read(job.execute().await) }),
+            Output::UpdateWatches(update) => self.watches.send_update(*update),
             Output::CompleteVerdict(job) => self.tasks.complete_verdict(*job),
             Output::ReadHistory { connection_id, request_id, request, .. } => {
                 self.tasks.read_history(connection_id, request_id, request)

@@ -86,7 +86,7 @@ pub fn create_watch(table: &str, range: KeyRange, after: Position) -> Query {
         return Query::Changes { table: table.into(), range, after };
     }
     let ranges = vec![(table.into(), range), (SEATS.into(), KeyRange::prefix(1))];
-    Query::Watch(WatchQuery { ranges, after, skipped_count: 0, include_previous: after.0 % 6 != 1 })
+    Query::Watch(WatchQuery { include_previous: after.0 % 6 != 1, ..WatchQuery::new(ranges, after) })
 }
 
 fn draw_past_position(last_position: Position, random: &mut Random) -> Position {

@@ -80,7 +80,13 @@ fn a_restarted_node_reads_and_watches_from_every_retained_position() {
         let scan = create_read(create_scan(SEATS, None, KeyRange::all()), Consistency::AtPosition(position));
         let query = Query::Changes { table: SEATS.into(), range: KeyRange::all(), after: position };
         let ranges = vec![(SEATS.into(), KeyRange::all()), (ORDERS.into(), KeyRange::all())];
-        let watch = Query::Watch(WatchQuery { ranges, after: position, skipped_count: 0, include_previous: true });
+        let watch = Query::Watch(WatchQuery {
+            ranges,
+            after: position,
+            skipped_count: 0,
+            include_previous: true,
+            fields: None,
+        });
         let reads = vec![scan, create_read(query, Consistency::Local), create_read(watch, Consistency::Local)];
         simulation.run_scripts(0..1, |_| reads.clone()).unwrap();
     }

@@ -39,6 +39,7 @@ mod slow_takeovers;
 mod takeover;
 #[cfg(debug_assertions)]
 mod upgrades;
+mod watches;
 mod zonal;
 #[cfg(debug_assertions)]
 mod zonal_model;

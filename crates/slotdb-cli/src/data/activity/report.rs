@@ -32,6 +32,8 @@ pub struct ActivityReport {
     pub tables: Vec<TableReport>,
     pub hot_keys: Vec<KeyReport>,
     pub clients: Vec<ClientReport>,
+    /// Open watches, by application name. The name is empty for clients that gave none.
+    pub application_watch_counts: BTreeMap<String, u64>,
 }
 
 #[derive(Serialize)]
@@ -65,6 +67,10 @@ pub struct NodeActivity {
     pub cache_misses_per_second: f64,
     pub cache_miss_mean_ms: f64,
     pub oldest_store_request_ms: f64,
+    pub watch_count: u64,
+    /// Those that are catching up.
+    pub late_watch_count: u64,
+    pub watch_lag_ms: f64,
     /// The operations of which a request has ended.
     pub store: BTreeMap<String, StoreReport>,
 }
@@ -125,7 +131,12 @@ impl ActivityReport {
         let mut refusals_per_second = sum_causes(samples, |statistics| &statistics.refusal_counts);
         let timeout_rate = sum_rates(|statistics| statistics.flow.expired_count);
         refusals_per_second.extend((timeout_rate > 0.0).then(|| ("timeout".to_owned(), timeout_rate)));
+        let mut application_watch_counts = BTreeMap::new();
+        for (name, count) in samples.iter().flat_map(|sample| &sample.last.watches.application_counts) {
+            *application_watch_counts.entry(name.clone()).or_default() += count;
+        }
         Some(Self {
+            application_watch_counts,
             writes_per_second: sum_recent_rates(|statistics| statistics.recent.total_usage.write_count),
             reads_per_second: sum_recent_rates(|statistics| statistics.recent.total_usage.read_count),
             client_bytes_per_second: sum_recent_rates(|statistics| statistics.recent.total_usage.byte_count),
@@ -238,6 +249,9 @@ fn summarize_node(sample: &StatisticsSamples) -> NodeActivity {
         credit_limit_bytes: sample.last.flow.credit_limit,
         cache_misses_per_second: sample.get_rate(|node| node.cache_miss_count),
         cache_miss_mean_ms: sample.get_increase_ms(|node| node.cache_miss_duration) / miss_count.max(1) as f64,
+        watch_count: sample.last.watches.open_count,
+        late_watch_count: sample.last.watches.late_count,
+        watch_lag_ms: sample.last.watches.lag.as_secs_f64() * 1e3,
         oldest_store_request_ms: sample.last.oldest_store_request_age.as_secs_f64() * 1e3,
         store: store.collect(),
     }

@@ -47,6 +47,17 @@ pub fn format_activity(report: &ActivityReport) -> String {
         [client.address.clone(), client.token_name.clone(), writes, reads, cost, share]
     });
     text += &format_table(2, ["COSTLIEST CLIENT", "TOKEN", "WRITES/S", "READS/S", "COST MB/S", "SHARE"], clients);
+    let watches = report.nodes.iter().filter(|node| node.watch_count > 0).map(|node| {
+        let lag = format!("{:.1}", node.watch_lag_ms);
+        [node.address.clone(), node.watch_count.to_string(), node.late_watch_count.to_string(), lag]
+    });
+    text += &format_table(1, ["NODE", "WATCHES", "CATCHING UP", "LAG MS"], watches);
+    let applications = report.application_watch_counts.iter().filter(|(name, _)| !name.is_empty());
+    text += &format_table(
+        1,
+        ["APPLICATION", "WATCHES"],
+        applications.map(|(name, count)| [name.clone(), count.to_string()]),
+    );
     if let Some(LatencyReport { mean_ms, p50_bound_ms, p99_bound_ms, .. }) = report.write_latency {
         let [p50, p99] = [p50_bound_ms, p99_bound_ms].map(format_bound);
         let _ = writeln!(text, "write latency: mean {mean_ms:.1} ms, p50 {p50}, p99 {p99}");

@@ -9,8 +9,10 @@
 //! | `CreatePinnedIndex` | A position in the table's name |
 //! | `CreditLimits` | The limit of bulk writes, for all |
 //! | `PurgeCheck` | A listing of no conflicts |
-//! | The `selection` of a scan, the `code` of a denial, the `cluster_version` of a status | Absent |
-//! | `WrittenHeads`, `IsCommitted`, `SplitKeys`, `WatchNodes` | Absent |
+//! | The `selection` of a scan, the `fields` of a watch, the `code` of a denial, the `cluster_version` of a status, the `watches` of the statistics | Absent |
+//! | `WrittenHeads`, `IsCommitted`, `SplitKeys`, `WatchNodes`, `CloseWatch`, `SetApplicationName` | Absent |
+//! | `OpenWatch` | A `Read`, whose only response ends it |
+//! | `WatchProgress` | A get of no keys |
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -19,13 +21,14 @@ use bytes::BytesMut;
 
 use super::{
     ClientRequest, ClientResponse, Denial, DenialCode, EncodedSubmission, Refusal, RequestError, RequestFrame,
-    decode_client_response, decode_request_frame,
+    WatchStatistics, decode_client_response, decode_request_frame,
 };
 use crate::cluster_version::ClusterVersion;
 use crate::codec::{DecodeError, append_value, decode_value, encode_value, get_encoded_size, take_value};
 use crate::ids::{IntentId, Position, RequestId};
 use crate::model::{
     Consistency, Intent, KeyRange, Name, Outcome, Query, QueryResult, ReadRequest, Route, Submission, Verdict,
+    WatchQuery,
 };
 use crate::time::Timestamp;
 
@@ -34,9 +37,11 @@ const VERSION: u32 = 3;
 /// Variant indexes.
 const READ_REQUEST_TAG: u32 = 1;
 const SCAN_TAG: u32 = 1;
+const WATCH_TAG: u32 = 6;
 const SUBMIT_FAILED_TAG: u32 = 2;
 const READ_RESPONSE_TAG: u32 = 3;
 const STATUS_RESPONSE_TAG: u32 = 4;
+const STATISTICS_RESPONSE_TAG: u32 = 10;
 const RESULT_OK_TAG: u32 = 0;
 const PURGE_CHECK_TAG: u32 = 13;
 const RESULT_ERROR_TAG: u32 = 1;
@@ -108,6 +113,9 @@ impl NodeAdapter {
             ClientResponse::Status { status, .. } => {
                 Some(remove_suffix(encode_value(response), &status.cluster_version))
             }
+            ClientResponse::Statistics { statistics, .. } => {
+                Some(remove_suffix(encode_value(response), &statistics.watches))
+            }
             ClientResponse::SubmitFailed { error, .. } | ClientResponse::Read { result: Err(error), .. } => {
                 let RequestError::Refused(Refusal::PermissionDenied(denial)) = error else { return None };
                 let message = match DENIAL_MESSAGES.iter().find(|(code, _)| *code == denial.code) {
@@ -146,8 +154,13 @@ impl ClientAdapter {
 
     /// The error is the response to a request that the node could not decode. An empty body is not sent.
     pub fn encode_request(&mut self, mut request: ClientRequest) -> Result<Vec<u8>, Box<ClientResponse>> {
+        if let ClientRequest::OpenWatch { request_id, request, .. } = request {
+            return self.encode_request(ClientRequest::Read { request_id, request });
+        }
         match &mut request {
-            ClientRequest::WatchNodes => return Ok(Vec::new()),
+            ClientRequest::WatchNodes | ClientRequest::CloseWatch { .. } | ClientRequest::SetApplicationName(_) => {
+                return Ok(Vec::new());
+            }
             ClientRequest::AbortUnstored { timeout_ms, submission } => {
                 // The first attempt on a connection needs its route to ask for results. If it is refused, it is repeated.
                 let had_requested_results = std::mem::replace(&mut self.has_requested_results, true);
@@ -170,8 +183,14 @@ impl ClientAdapter {
                             .into());
                     return Err(Box::new(ClientResponse::Read { request_id: *request_id, result }));
                 }
-                Query::Scan { selection: Some(_), .. } | Query::SplitKeys { .. } | Query::IsCommitted { .. } => {
+                Query::Scan { selection: Some(_), .. }
+                | Query::SplitKeys { .. }
+                | Query::IsCommitted { .. }
+                | Query::Watch(WatchQuery { fields: Some(_), .. }) => {
                     let cause = match query {
+                        Query::Watch(_) => {
+                            "it has release 0.4.0, which cannot select the fields of a watch; upgrade it"
+                        }
                         Query::IsCommitted { .. } => "it has release 0.4.0, which cannot confirm a batch; upgrade it",
                         _ => "it has release 0.4.0, which cannot filter, project, count or split a scan; upgrade it",
                     };
@@ -182,6 +201,7 @@ impl ClientAdapter {
                     let after = position.0.saturating_add(PURGE_PROBE_FLAG).min(FEATURE_PROBE_POSITION.0 - 1);
                     *query = Query::Conflicts { after: Position(after), limit: 0 };
                 }
+                Query::WatchProgress => *query = Query::Get { keys: Vec::new() },
                 // The position of the result is then after all batches in flight.
                 Query::WrittenHeads => (*query, *consistency) = (Query::Tables, Consistency::StrongSnapshot),
                 _ if *consistency == Consistency::Stale => *consistency = Consistency::Local,
@@ -199,6 +219,9 @@ impl ClientAdapter {
         let error = match take_value(body)? {
             (STATUS_RESPONSE_TAG, _) => {
                 return decode_value(&append_value(&ClusterVersion::V4.to_number(), body.to_vec()));
+            }
+            (STATISTICS_RESPONSE_TAG, _) => {
+                return decode_value(&append_value(&WatchStatistics::default(), body.to_vec()));
             }
             (SUBMIT_FAILED_TAG, fields) => take_value::<IntentId>(fields)?.1,
             (READ_RESPONSE_TAG, fields)
@@ -228,11 +251,14 @@ fn convert_pinned_index(Submission { unfolded, intent }: &Submission) -> Option<
     Some(Submission { unfolded: unfolded.clone(), intent: Intent { operation, ..*intent } })
 }
 
-/// Where version 4 has the `selection` of the request in `body`. `None` unless that is a scan.
+/// Where version 4 has the `selection` of the scan in `body`, or the `fields` of the watch. `None` for another request.
 fn find_selection_offset(body: &[u8]) -> Option<usize> {
     let (READ_REQUEST_TAG, fields) = take_value(body).ok()? else { return None };
-    let ((_, SCAN_TAG), fields) = take_value::<(RequestId, u32)>(fields).ok()? else { return None };
-    let (_, rest) = take_value::<(Name, Option<Name>, KeyRange, bool, u32)>(fields).ok()?;
+    let rest = match take_value::<(RequestId, u32)>(fields).ok()? {
+        ((_, SCAN_TAG), fields) => take_value::<(Name, Option<Name>, KeyRange, bool, u32)>(fields).ok()?.1,
+        ((_, WATCH_TAG), fields) => take_value::<(Vec<(Name, KeyRange)>, Position, u32, bool)>(fields).ok()?.1,
+        _ => return None,
+    };
     Some(body.len() - rest.len())
 }
 

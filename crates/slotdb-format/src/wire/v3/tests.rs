@@ -140,3 +140,23 @@ fn status_has_no_cluster_version() {
     assert_eq!(body, [&[4, 172, 2][..], &[0; 21], &[99]].concat());
     assert_eq!(ClientAdapter::default().decode_response(&body), Ok(create_response(4)));
 }
+
+#[test]
+fn watch_and_statistics_lose_only_their_new_fields() {
+    let (node, mut client) = (NodeAdapter::default(), ClientAdapter::default());
+    let watch = WatchQuery::new(vec![("t".into(), KeyRange::all())], Position(7));
+    let read = create_read(Query::Watch(watch.clone()));
+    let ClientRequest::Read { request_id, request } = read.clone() else { unreachable!("it is a read") };
+    let body = client.encode_request(ClientRequest::OpenWatch { request_id, request, window_bytes: 1 }).unwrap();
+    assert_eq!(body.len(), encode_value(&read).len() - 1);
+    assert_eq!(node.decode_request(&body, &mut BytesMut::new()).unwrap(), RequestFrame::Other(read));
+    assert!(
+        client.encode_request(create_read(Query::Watch(WatchQuery { fields: Some(Vec::new()), ..watch }))).is_err()
+    );
+
+    let mut statistics = Box::new(crate::wire::NodeStatistics { downloaded_bytes: 7, ..Default::default() });
+    let expected = ClientResponse::Statistics { request_id, statistics: statistics.clone() };
+    statistics.watches.open_count = 300;
+    let body = node.encode_response(&ClientResponse::Statistics { request_id, statistics }).unwrap();
+    assert_eq!(client.decode_response(&body).unwrap(), expected);
+}

@@ -1,0 +1,57 @@
+//! What one connection counts against: the limit on connections for requests, or the memory for watches.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use slotdb_node::DescriptorBudget;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::error::ApiError;
+
+/// The buffers of a watch's connection and of its TLS session, its tasks, and a decoded window.
+const WATCH_BYTES: usize = 64 << 10;
+/// For a system that does not report its memory.
+const ASSUMED_MEMORY_BYTES: usize = 8 << 30;
+
+#[derive(Clone)]
+pub struct ConnectionPermit(Arc<Mutex<OwnedSemaphorePermit>>);
+
+pub struct WatchLimit {
+    permits: Arc<Semaphore>,
+    refusal: String,
+}
+
+impl ConnectionPermit {
+    pub fn new(permit: OwnedSemaphorePermit) -> Self {
+        Self(Arc::new(Mutex::new(permit)))
+    }
+}
+
+impl WatchLimit {
+    pub fn new(max_watch_bytes: usize) -> Self {
+        let (count, resource) = (max_watch_bytes / WATCH_BYTES, "memory").min((
+            DescriptorBudget::from_process_limit().get_http_watch_count(),
+            "limit of file descriptors (ulimit -n)",
+        ));
+        let refusal = format!("the node's {resource} allows {count} HTTP watches");
+        Self { permits: Arc::new(Semaphore::new(count.min(Semaphore::MAX_PERMITS))), refusal }
+    }
+
+    /// The connection counts as a watch from now on, so it must be closed after the response.
+    pub fn admit_watch(&self, connection: &ConnectionPermit) -> Result<(), ApiError> {
+        let permit =
+            self.permits.clone().try_acquire_owned().map_err(|_| ApiError::for_overload(self.refusal.clone()))?;
+        *connection.0.lock() = permit;
+        Ok(())
+    }
+}
+
+/// The memory of the machine, or the limit of the process's container if that is lower.
+pub fn read_memory_bytes() -> usize {
+    let read_number =
+        |path| std::fs::read_to_string(path).ok()?.split_whitespace().find_map(|word| word.parse::<usize>().ok());
+    let limits = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"].map(read_number);
+    // The first line is `MemTotal`, in KiB.
+    let machine_bytes = read_number("/proc/meminfo").map_or(ASSUMED_MEMORY_BYTES, |size| size.saturating_mul(1024));
+    limits.into_iter().flatten().fold(machine_bytes, usize::min)
+}
