@@ -1,19 +1,22 @@
 //! Seeds a mirror, promotes it, and finds what the promotion has lost.
+use std::collections::HashSet;
 use std::future::ready;
+use std::time::Instant;
 
 use futures::TryStreamExt;
 use slotdb_checkpoint::{CheckpointBucket, StorageError, read_newest, require_floor};
-use slotdb_format::ids::{DatabaseId, Position};
+use slotdb_format::ids::{DatabaseId, NodeId, Position};
 use slotdb_format::log::LogPoint;
 use slotdb_format::model::{Intent, MirrorSetting, Operation, Query, QueryResult};
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::inbox::decode_inbox_object;
 use slotdb_format::stored::witness::{Witness, WitnessStatus};
 use slotdb_format::time::Timestamp;
+use slotdb_format::wire::MIRROR_SLOT_INTERVAL;
 use slotdb_history::UncopiedBatches;
 use slotdb_lsm::compaction::TreeConfig;
-use slotdb_mirror::{Promotion, find_promotion, promote_mirror, read_witness};
-use slotdb_store::{HistoryScanner, ObjectClient, StorageConfig, create_table_cache, start_engine};
+use slotdb_mirror::{Promotion, find_promotion, finish_copy, promote_mirror, read_witness};
+use slotdb_store::{HistoryScanner, ObjectClient, RETRY_TIMEOUT, StorageConfig, create_table_cache, start_engine};
 use slotdb_txn::{Catalog, State};
 
 use crate::copy::DatabaseCopy;
@@ -22,6 +25,7 @@ use crate::fallback::open_source;
 use crate::inbox::{list_inbox, read_objects};
 use crate::restore::write_state;
 use crate::scan::create_scanner;
+use crate::seal::close_direct_path;
 
 /// Writes the state of the database `primary_id` at `position`, the end of a committed batch, into the empty prefix
 /// `mirror`. Returns the mirror's id. If the prefix already holds a mirror of that database, it copies nothing.
@@ -103,6 +107,33 @@ pub async fn read_mirror_setting(client: &ObjectClient) -> Result<Option<MirrorS
             .for_each(|effect| catalog.apply_effect(&effect));
     }
     Ok(catalog.get_mirror().cloned())
+}
+
+/// Closes the direct path, and waits until a leader has logged the stored inserts, since a mirror gets only the log.
+/// Returns whether it has.
+pub async fn drain_inbox(client: &ObjectClient) -> Result<bool, StorageError> {
+    close_direct_path(client).await?;
+    let (mut names, started_at) = (list_inbox(client).await?, Instant::now());
+    while !names.is_empty() && started_at.elapsed() < RETRY_TIMEOUT {
+        tokio::time::sleep(MIRROR_SLOT_INTERVAL).await;
+        let remaining: HashSet<_> = list_inbox(client).await?.into_iter().collect();
+        names.retain(|name| remaining.contains(name));
+    }
+    Ok(names.is_empty())
+}
+
+/// Copies the rest of the log of the sealed `primary`. Returns `false` if `mirror` has been promoted or removed.
+pub async fn complete_mirror(
+    primary: &ObjectClient,
+    mirror: &ObjectClient,
+    mirror_id: DatabaseId,
+    last_position: Position,
+) -> Result<bool, StorageError> {
+    if read_witness(mirror).await?.is_some_and(|(witness, _)| witness.status != WitnessStatus::Attached) {
+        return Ok(false);
+    }
+    let buckets = (primary.clone(), mirror.clone());
+    finish_copy(buckets, mirror_id, last_position, NodeId(rand::random()), RETRY_TIMEOUT).await.map(|()| true)
 }
 
 /// The inserts in the inbox of a sealed database that its log does not have. Any of them may have been acknowledged.

@@ -136,7 +136,7 @@ pub(crate) fn is_live_epoch_zonal(tail: &LogTail) -> bool {
 
 /// A node reads the abort list between storing an insert and acknowledging it. So every insert that is
 /// acknowledged was in the inbox before this returns.
-async fn close_direct_path(client: &ObjectClient) -> Result<(), StorageError> {
+pub(crate) async fn close_direct_path(client: &ObjectClient) -> Result<(), StorageError> {
     while let Some(request) = prepare_closing_request(client).await? {
         execute_request(client, request).await?;
     }

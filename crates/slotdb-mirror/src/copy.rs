@@ -4,12 +4,13 @@
 //! - Only committed batches are copied, in order, from the written head of the copy epoch.
 //! - A reported cursor is a committed prefix of the mirror's log, so every promotion keeps it.
 use std::convert::Infallible;
+use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
 use slotdb_checkpoint::{StorageError, read_floor, read_newest};
-use slotdb_format::ids::{DatabaseId, NodeId};
+use slotdb_format::ids::{DatabaseId, NodeId, Position};
 use slotdb_format::log::{EpochMode, LogCursor, LogHead, SealedBatch};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::stored::lease::RENEWAL_INTERVAL;
@@ -183,5 +184,37 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
             }
             mirror.start_timer(RENEWAL_INTERVAL).await;
         }
+    }
+}
+
+/// Copies the log of the sealed `primary` up to its `last_position`. Fails once the mirror has not advanced for `timeout`.
+pub async fn finish_copy<B: MirrorBucket>(
+    (primary, mirror): (B, B),
+    mirror_id: DatabaseId,
+    last_position: Position,
+    first_node_id: NodeId,
+    timeout: Duration,
+) -> Result<(), StorageError> {
+    let (clock, queue) = (mirror.clone(), BatchQueue::new(last_position, 0));
+    let latest = Mutex::new(MirrorProgress::default());
+    let task = CopyTask { primary, mirror, mirror_id, queue, cursor: None, first_node_id };
+    let wait_for_end = async {
+        let (mut known_position, mut advanced_at) = (None, clock.read_clock());
+        while known_position != Some(last_position) {
+            clock.start_timer(MIRROR_SLOT_INTERVAL).await;
+            let MirrorProgress { cursor, error, .. } = latest.lock().clone();
+            if std::mem::replace(&mut known_position, cursor.map(|cursor| cursor.head.position)) != known_position {
+                advanced_at = clock.read_clock();
+            } else if clock.read_clock() - advanced_at >= timeout {
+                let cause = error.unwrap_or_else(|| format!("the mirror has not advanced for {timeout:?}"));
+                return Err(StorageError::Unavailable(cause));
+            }
+        }
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        result = wait_for_end => result,
+        () = run_copy(task, |progress| *latest.lock() = progress) => unreachable!("the copy runs until it is dropped"),
     }
 }

@@ -9,7 +9,7 @@ mod promotion;
 mod source;
 mod witness;
 
-pub use copy::{CopyTask, run_copy};
+pub use copy::{CopyTask, finish_copy, run_copy};
 pub use epoch::MirrorBucket;
 pub use history::{create_seed_cursor, draw_start_position, restart_history};
 pub use promotion::{Promotion, find_promotion, promote_mirror};

@@ -5,14 +5,16 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use serde::Serialize;
 use slotdb::Position;
+use slotdb::model::MirrorSetting;
 use slotdb_backup::{PrefixKind, classify_prefix};
-use slotdb_backup::{check_sealable, seal_database, validate_seal};
+use slotdb_backup::{check_sealable, complete_mirror, drain_inbox, read_mirror_setting, seal_database, validate_seal};
 use slotdb_format::log::DatabaseSeal;
-use slotdb_store::StorageError;
+use slotdb_store::{ObjectClient, StorageError};
 
 use super::{Source, require_database};
 use crate::confirmation::ConfirmationArgs;
 use crate::data::output::{Incomplete, Printer};
+use crate::mirror::MirrorAccessArgs;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("succession").required(true).args(["successor", "no_successor"]))]
@@ -25,6 +27,8 @@ pub struct SealArgs {
     no_successor: bool,
     #[command(flatten)]
     confirmation: ConfirmationArgs,
+    #[command(flatten)]
+    access: MirrorAccessArgs,
 }
 
 #[derive(Serialize)]
@@ -36,17 +40,56 @@ struct JsonSummary {
 pub async fn run_seal(args: SealArgs, source: &Source, printer: &mut Printer) -> anyhow::Result<ExitCode> {
     confirm_seal(&args.confirmation, source).await?;
     validate_seal(&DatabaseSeal { successor: args.successor.clone() })?;
-    check_sealable(&source.client).await?;
+    let is_sealed = check_sealable(&source.client).await?.is_some();
+    let seal = async {
+        // A seal needs only the end of the log, so it must work on a database whose checkpoint is damaged.
+        let has_mirror = read_mirror_setting(&source.client).await.is_ok_and(|setting| setting.is_some());
+        if has_mirror && !is_sealed && !drain_inbox(&source.client).await? {
+            eprintln!(
+                "warning: no leader has logged the stored inserts, so the mirror lacks them; `slotdb lost-writes` lists them after a promotion"
+            );
+        }
+        seal_source(source, args.successor.clone()).await
+    };
     // Any later storage error can follow a write that has landed.
-    let last_position =
-        seal_source(source, args.successor.clone()).await.map_err(|error| match error.is::<StorageError>() {
-            true => Incomplete::new(&error, "the database may be sealed; run the command again").into(),
-            false => error,
-        })?;
+    let last_position = seal.await.map_err(|error| match error.is::<StorageError>() {
+        true => Incomplete::new(&error, "the database may be sealed; run the command again").into(),
+        false => error,
+    })?;
+    copy_rest_to_mirror(&args.access, source, last_position).await.map_err(|error| {
+        Incomplete::new(
+            &error,
+            "the database is sealed, but its mirror may lack writes; run the command again before a promotion",
+        )
+    })?;
     printer.print_item(&JsonSummary { last_position, successor: args.successor }, |summary| {
         format!("{} is sealed after position {}", source.args.bucket, summary.last_position)
     })?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// The nodes stop copying at the seal.
+async fn copy_rest_to_mirror(
+    access: &MirrorAccessArgs,
+    source: &Source,
+    last_position: Position,
+) -> anyhow::Result<()> {
+    let setting = match read_mirror_setting(&source.client).await {
+        Err(error @ (StorageError::Damaged { .. } | StorageError::Missing { .. })) => {
+            eprintln!("warning: cannot tell whether the database has a mirror: {error}");
+            None
+        }
+        result => result?,
+    };
+    let Some(MirrorSetting { url, mirror_id, .. }) = setting else { return Ok(()) };
+    let mirror = access.open_bucket(&source.args.to_options(), &url)?;
+    mirror.select_checksum().await.with_context(|| format!("cannot write to {url}"))?;
+    let (primary, mirror) = (ObjectClient::from_bucket(&source.bucket), ObjectClient::from_bucket(&mirror));
+    match complete_mirror(&primary, &mirror, mirror_id, last_position).await? {
+        true => eprintln!("the mirror {url} has the whole log"),
+        false => eprintln!("warning: the mirror {url} has been promoted or removed, and may lack writes"),
+    }
+    Ok(())
 }
 
 pub(super) async fn confirm_seal(confirmation: &ConfirmationArgs, source: &Source) -> anyhow::Result<()> {

@@ -91,6 +91,8 @@ async fn require_mirror(database: &Database) -> anyhow::Result<PrimaryStatus> {
 /// It may be run again after an interruption, once the seed is complete.
 async fn add_mirror(args: AddArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
     let url = args.url;
+    let nested_path = url.trim_end_matches('/').strip_prefix(args.bucket.bucket.trim_end_matches('/'));
+    ensure!(nested_path.is_none_or(|path| !path.starts_with('/')), "{url} is inside the database's own prefix");
     let (bucket, mirror) = (args.bucket.open_bucket()?, args.access.open_bucket(&args.bucket.to_options(), &url)?);
     let max_lag_ms = match database.get_mirror_status().await? {
         MirrorStatus::Absent => None,

@@ -293,3 +293,35 @@ fn mirror_node_keeps_a_watch_open_but_gives_no_lease_for_a_view() {
     let progress = runtime.block_on(local.query(slotdb::model::Query::WatchProgress)).unwrap().result;
     assert!(matches!(progress, slotdb::model::QueryResult::WatchProgress { fresh_duration: None, .. }), "{progress:?}");
 }
+
+#[test]
+fn seal_completes_a_lagging_mirror() {
+    let (regions, primary) = Regions::start();
+    add_mirror(&regions.east, &regions.west, &primary, [LIVE, &format!("{LIVE}/tables")]).expect_error("own prefix");
+    regions.cut_off_mirror();
+    put_row(&primary, &["seats", "2", "20"]);
+    let run_seal = || {
+        let mut command = create_command(&regions.east, &regions.west, LIVE, &["seal", "--successor", MIRROR]);
+        Output::collect(&mut command, b"")
+    };
+    run_seal().expect_exit_code(4).expect_error("its mirror may lack writes");
+    put_briefly(&primary, "3").expect_error("sealed");
+    drop(primary);
+
+    regions.west.emulator.clear_faults();
+    run_seal().expect_exit_code(0);
+    regions.run_promote().expect_exit_code(0);
+    assert_eq!(scan_values(&regions.start_mirror_node(), &["seats"]), json!([10, 20]));
+    assert!(run_seal().expect_exit_code(0).stderr.contains("has been promoted"));
+}
+
+#[test]
+fn seal_waits_until_the_stored_inserts_are_logged() {
+    let (regions, primary) = Regions::start();
+    run_client(&primary, &["create-table", "orders", "--direct"]);
+    regions.east.write_inbox_object(7, "stored", json!(70));
+    let mut command = create_command(&regions.east, &regions.west, LIVE, &["seal", "--successor", MIRROR]);
+    Output::collect(&mut command, b"").expect_exit_code(0);
+    regions.run_promote().expect_exit_code(0);
+    assert_eq!(scan_values(&regions.start_mirror_node(), &["orders"]), json!([70]));
+}

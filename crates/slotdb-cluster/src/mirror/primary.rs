@@ -22,6 +22,8 @@ pub(crate) struct MirrorLink {
     witness: Option<(Instant, WitnessReading)>,
     next_witness_read_at: Instant,
     progress_requested_at: Instant,
+    /// When a leader last sent its progress.
+    pub reported_at: Option<Instant>,
     /// While the copy task runs, the end of the batches that it has been given.
     queued_position: Option<Position>,
     /// The log time of this node's state when it learned of the mirror.
@@ -36,6 +38,7 @@ impl MirrorLink {
             witness: None,
             next_witness_read_at: Instant(0),
             progress_requested_at: Instant(0),
+            reported_at: None,
             queued_position: None,
             start_time,
         }
@@ -65,6 +68,10 @@ impl MirrorLink {
         if report.mirror_id == self.setting.mirror_id && !self.is_mirror_gone() {
             self.progress.merge_report(report);
         }
+    }
+
+    pub fn has_recent_report(&self, now: Instant) -> bool {
+        self.reported_at.is_some_and(|reported_at| now - reported_at < RENEWAL_INTERVAL)
     }
 
     /// Whether the prefix holds nothing that a promotion could use.

@@ -181,6 +181,7 @@ impl Node {
                 if let Some(link) = mirroring.link.as_mut().filter(|link| link.setting.mirror_id == progress.mirror_id)
                 {
                     link.record_progress(*progress.clone());
+                    link.reported_at = Some(instant);
                     cleared_at.iter().for_each(|cleared_at| mirroring.clearance.record_clearance(*cleared_at));
                 }
             }
@@ -216,8 +217,15 @@ impl Node {
                 let link = self.mirroring.link.as_ref()?;
                 let (max_lag_ms, lag_ms) =
                     (link.setting.max_lag_ms?, link.get_lag_ms(&self.replica, self.clock.get_time(now)));
-                (lag_ms > max_lag_ms && !is_mirror_change(input))
-                    .then(|| format!("its mirror is {lag_ms} ms behind, and the maximum lag is {max_lag_ms} ms"))?
+                if lag_ms <= max_lag_ms || is_mirror_change(input) {
+                    return None;
+                }
+                match matches!(self.role, Role::Leader(_)) || link.has_recent_report(now) {
+                    true => format!("its mirror is {lag_ms} ms behind, and the maximum lag is {max_lag_ms} ms"),
+                    false => {
+                        format!("no leader has told it that its mirror is within the maximum lag of {max_lag_ms} ms")
+                    }
+                }
             }
             _ => return None,
         };
