@@ -12,10 +12,14 @@ use parking_lot::Mutex;
 use slotdb_checkpoint::{
     ARCHIVE_DIRECTORY, Checkpointer, JobConfig, JobCounters, JobNetwork, JobWorker, TABLE_DIRECTORY,
 };
+use slotdb_format::model::Operation;
 use slotdb_format::time::Instant;
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_store::{ObjectClient, StorageConfig, create_table_cache, start_engine};
-use slotdb_test_database::{ARCHIVE, RETENTION, TestDatabase, list_paths};
+use slotdb_test_database::{
+    ARCHIVE, RETENTION, TABLE, TestDatabase, create_checkpointer, create_scan, list_paths, to_rows,
+};
+use slotdb_txn::State;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Behaviour {
@@ -185,4 +189,39 @@ async fn a_malformed_request_gets_an_error() {
         let response = cluster.network.worker.handle_request(Bytes::from_static(request)).await;
         assert!(String::from_utf8_lossy(&response).contains("the job cannot be decoded"), "{response:?}");
     }
+}
+
+/// Whether the checkpoint of a job's range has that range's rows, although a later layer drops their table.
+async fn has_rows_before_drop() -> bool {
+    let mut database = TestDatabase::create().await;
+    // A checkpoint then includes one job.
+    let config = TreeConfig { max_run_count: 1, ..create_config() };
+    database.checkpointer = create_checkpointer(&database.client, config, RETENTION);
+    database.checkpointer.set_job_config(JobConfig { flush_bytes: 1, ..JobConfig::default() });
+    for _ in 0..2 {
+        database.write_batches(4).await;
+        database.state.seal_layer(database.cursor);
+    }
+    let (client, position) = (database.client.clone(), database.cursor.head.position);
+    database.commit_operation(Operation::DropTable { name: TABLE.into() }).await;
+    let record = loop {
+        let record = database.publish_through(&client).await.unwrap().expect("a checkpoint ends at position").record;
+        if record.cursor.head.position == position {
+            break record;
+        }
+    };
+    let reader = record.open_reader(&create_table_cache(client, &StorageConfig::default())).unwrap();
+    let response = State::new(record.to_checkpoint(reader)).get_snapshot().execute_query(&create_scan(), &[]).await;
+    to_rows(response.unwrap()) == database.history[position.0 as usize]
+}
+
+#[cfg(debug_assertions)]
+#[tokio::test]
+async fn a_job_ignores_a_drop_after_its_range() {
+    use slotdb_format::planted_bugs::{PlantedBug, set_planted_bug};
+
+    assert!(has_rows_before_drop().await);
+    set_planted_bug(Some(PlantedBug::FlushJobUsesLaterTombstones));
+    assert!(!has_rows_before_drop().await, "the planted bug is not caught");
+    set_planted_bug(None);
 }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use slotdb_checkpoint::JobConfig;
-use slotdb_format::planted_bugs::PlantedBug;
+use slotdb_format::planted_bugs::{PlantedBug, set_planted_bug};
+use slotdb_format::wire::NodeRole;
 use slotdb_sim::oracle::{CheckResult, Property};
 use slotdb_sim::process::ClientSettings;
-use slotdb_sim::simulation::{Fault, NodeFault, RunReport, Scenario, Target, run_scenario};
+use slotdb_sim::simulation::{Fault, NodeFault, RunReport, Scenario, Simulation, Target, run_scenario};
 
 use crate::failover::SECOND;
 use crate::planted_bugs::assert_caught;
@@ -92,4 +93,29 @@ fn a_checkpoint_with_a_gap_is_caught() {
 #[test]
 fn collecting_the_output_of_a_running_job_is_caught() {
     assert_caught(PlantedBug::CollectFlushJobOutput, run_healthy_workers, Property::NoCrash);
+}
+
+/// For each follower in turn, its table PUTs take a minute. Returns for how many the checkpoints fall 12 s behind.
+fn count_followers_that_stall_checkpoints() -> usize {
+    let stalls_checkpoints = |follower_index: &usize| {
+        let mut simulation = Simulation::new(create_scenario(0));
+        simulation.run_for(3 * SECOND).unwrap();
+        let node_index = simulation.list_nodes(NodeRole::Follower)[*follower_index];
+        let fault = NodeFault::DelayRequests { kind: "PUT tables", delay: 60 * SECOND, percentage: 100 };
+        simulation.inject_fault(Fault::Node(Target::Node(node_index), fault));
+        simulation.run_for(3 * SECOND).unwrap();
+        let position = simulation.get_oracle().get_position();
+        simulation.run_for(12 * SECOND).unwrap();
+        simulation.get_oracle().get_checkpoint_position() < position
+    };
+    (0..NODE_COUNT - 1).filter(stalls_checkpoints).count()
+}
+
+#[test]
+fn a_slow_worker_does_not_stall_checkpoints() {
+    assert!(count_followers_that_stall_checkpoints() <= 1, "only the checkpointer itself may stall them");
+    set_planted_bug(Some(PlantedBug::NeverRepeatJob));
+    let stalling_count = count_followers_that_stall_checkpoints();
+    set_planted_bug(None);
+    assert!(stalling_count > 1, "no worker's fault has hit a job");
 }
