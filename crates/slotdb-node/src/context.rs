@@ -141,7 +141,8 @@ impl Context {
     pub fn get_statistics(&self, access: &Access, writer_hashes: &[u64]) -> NodeStatistics {
         let report = self.statistics.create_report(self.options.bucket.get_request_counts(), access, writer_hashes);
         let write_durations = convert_histogram(&self.clients.write_durations);
-        NodeStatistics { flow: *self.flow_status.lock(), write_durations, ..report }
+        let jobs = self.jobs.get().map(|jobs| jobs.counters.get_statistics()).unwrap_or_default();
+        NodeStatistics { flow: *self.flow_status.lock(), write_durations, jobs, ..report }
     }
 
     /// Adds what the state machine cannot see: the database id, checkpoint requests, local reads and early refusals.

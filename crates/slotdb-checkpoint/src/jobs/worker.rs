@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::task::SpawnExt;
 use slotdb_format::codec::encode_value;
 use slotdb_format::log::CommittedBatch;
+use slotdb_format::wire::JobStatistics;
 use slotdb_lsm::compaction::{MergeJob, RunWriter};
 use slotdb_lsm::segments::{SegmentReader, inline_batches};
 use slotdb_lsm::table::{ReadPriority, TableError};
@@ -29,16 +30,13 @@ pub struct JobWorker {
     pub(super) counters: Arc<JobCounters>,
 }
 
-/// The jobs of one node.
+/// The fields of [`JobStatistics`].
 #[derive(Debug, Default)]
 pub struct JobCounters {
     pub running_count: AtomicU64,
-    /// The jobs that have succeeded on this node.
     pub flush_count: AtomicU64,
     pub merge_count: AtomicU64,
-    /// The attempts that this node, as the checkpointer, has started on another node.
     pub sent_count: AtomicU64,
-    /// The attempts that it has started because an earlier one had failed or was overdue.
     pub repeated_count: AtomicU64,
 }
 
@@ -112,6 +110,18 @@ impl JobWorker {
     ) -> futures::future::RemoteHandle<T> {
         let [spawner, _] = self.run_writer.get_spawners();
         spawner.spawn_with_handle(task).expect("a spawner accepts tasks as long as it exists")
+    }
+}
+
+impl JobCounters {
+    pub fn get_statistics(&self) -> JobStatistics {
+        JobStatistics {
+            running_count: self.running_count.load(Relaxed),
+            flush_count: self.flush_count.load(Relaxed),
+            merge_count: self.merge_count.load(Relaxed),
+            sent_count: self.sent_count.load(Relaxed),
+            repeated_count: self.repeated_count.load(Relaxed),
+        }
     }
 }
 

@@ -31,8 +31,8 @@ pub use page::EncodedPage;
 pub use page::{EncodedResponse, decode_client_response};
 pub use separated::{IndexKey, SeparatedSubmission, SeparatedValue, SeparatedValues};
 pub use statistics::{
-    AccessCounts, ClientActivity, ClientUsage, DurationHistogram, MAX_REPORTED_WRITERS, NodeStatistics, RecentActivity,
-    StoreOperationStatistics, StoredSizes, WatchStatistics, WriteStages,
+    AccessCounts, ClientActivity, ClientUsage, DurationHistogram, JobStatistics, MAX_REPORTED_WRITERS, NodeStatistics,
+    RecentActivity, StoreOperationStatistics, StoredSizes, WatchStatistics, WriteStages,
 };
 pub use submission::{EncodedSubmission, SubmissionGroup, get_timeout_ms};
 

@@ -40,6 +40,21 @@ pub struct NodeStatistics {
     pub sizes: StoredSizes,
     pub recent: RecentActivity,
     pub watches: WatchStatistics,
+    pub jobs: JobStatistics,
+}
+
+/// Flush and merge jobs. See `docs/design/jobs.md`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobStatistics {
+    /// On this node, at the time of the report.
+    pub running_count: u64,
+    /// Those that have succeeded on this node.
+    pub flush_count: u64,
+    pub merge_count: u64,
+    /// The attempts that this node, as the checkpointer, has started on other nodes.
+    pub sent_count: u64,
+    /// The attempts that it has started because an earlier one had failed or was overdue.
+    pub repeated_count: u64,
 }
 
 /// The watches of this node's clients. The counts of open ones are from the end of the last window.

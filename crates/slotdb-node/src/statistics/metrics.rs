@@ -61,6 +61,12 @@ pub fn create_metrics(
         ("sequenced_entries_total", "Entries committed while this node led", stages.entry_count as f64),
         ("cache_misses_total", "Reads of table objects that a request waited for", report.cache_miss_count as f64),
         ("cache_miss_seconds_total", "The time of those reads", report.cache_miss_duration.as_secs_f64()),
+        ("sent_jobs_total", "Flushes and merges that this node has sent to another", report.jobs.sent_count as f64),
+        (
+            "repeated_jobs_total",
+            "Jobs that this node has repeated for a late or failed one",
+            report.jobs.repeated_count as f64,
+        ),
         ("store_get_bytes_total", "Bytes read from the bucket", report.downloaded_bytes as f64),
         ("peer_received_bytes_total", "Bytes received from other nodes", report.peer_received_bytes as f64),
         (
@@ -75,6 +81,8 @@ pub fn create_metrics(
         [("load", stages.load_duration), ("slot_wait", stages.slot_wait_duration), ("commit", stages.commit_duration)];
     let values = stage_durations.map(|(stage, duration)| ([stage], duration.as_secs_f64()));
     metrics.add_counters("write_stage_seconds_total", "Time of all entries in a stage", ["stage"], values)?;
+    let values = [(["flush"], report.jobs.flush_count as f64), (["merge"], report.jobs.merge_count as f64)];
+    metrics.add_counters("jobs_total", "Jobs that have succeeded on this node", ["kind"], values)?;
     let busy_durations = [("node", report.node_thread_busy_duration), ("sequencer", report.sequencer_busy_duration)];
     let values = busy_durations.map(|(thread, duration)| ([thread], duration.as_secs_f64()));
     metrics.add_counters("thread_busy_seconds_total", "Time in which a thread had work", ["thread"], values)?;
@@ -108,6 +116,7 @@ pub fn create_metrics(
     let oldest_age = report.oldest_store_request_age.as_secs_f64();
     for (name, help, value) in [
         ("checkpoint_size_bytes", "The table objects of the newest checkpoint", report.sizes.total_bytes as f64),
+        ("running_jobs", "Flushes and merges that run on this node", report.jobs.running_count as f64),
         ("hottest_key_rejection_ratio", "The share of recent writes that one key rejected", key_share),
         ("costliest_client_ratio", "The share of the recent cost that one connection had", client_share),
         ("watches", "Open watches", report.watches.open_count as f64),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 use slotdb::json::JsonKey;
 use slotdb::model::Name;
-use slotdb::{AccessCounts, DurationHistogram, Key, NodeStatistics};
+use slotdb::{AccessCounts, DurationHistogram, JobStatistics, Key, NodeStatistics};
 
 use super::sampling::StatisticsSamples;
 
@@ -67,6 +67,8 @@ pub struct NodeActivity {
     pub cache_misses_per_second: f64,
     pub cache_miss_mean_ms: f64,
     pub oldest_store_request_ms: f64,
+    /// Except for `running_count`, totals since the node started.
+    pub jobs: JobStatistics,
     pub watch_count: u64,
     /// Those that are catching up.
     pub late_watch_count: u64,
@@ -253,6 +255,7 @@ fn summarize_node(sample: &StatisticsSamples) -> NodeActivity {
         late_watch_count: sample.last.watches.late_count,
         watch_lag_ms: sample.last.watches.lag.as_secs_f64() * 1e3,
         oldest_store_request_ms: sample.last.oldest_store_request_age.as_secs_f64() * 1e3,
+        jobs: sample.last.jobs,
         store: store.collect(),
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use indicatif::HumanBytes;
+use slotdb::JobStatistics;
 
 use super::diagnosis::Finding;
 use super::report::{AccessRates, ActivityReport, LatencyReport};
@@ -21,6 +22,13 @@ pub fn format_activity(report: &ActivityReport) -> String {
         [node.address.clone(), delay, node_busy, sequencer_busy, format!("{:.0}", node.cache_misses_per_second)]
     });
     let mut text = format_table(1, ["NODE", "CPU WAIT", "MAIN THREAD", "SEQUENCER", "CACHE MISSES/S"], nodes);
+    let jobs = report.nodes.iter().filter(|node| node.jobs != JobStatistics::default()).map(|node| {
+        let JobStatistics { running_count, flush_count, merge_count, sent_count, repeated_count } = node.jobs;
+        let counts = [running_count, flush_count, merge_count, sent_count, repeated_count];
+        let [running, flushes, merges, sent, repeated] = counts.map(|count| count.to_string());
+        [node.address.clone(), running, flushes, merges, sent, repeated]
+    });
+    text += &format_table(1, ["JOBS", "RUNNING", "FLUSHES", "MERGES", "SENT", "REPEATED"], jobs);
     let store = report.nodes.iter().flat_map(|node| {
         node.store.iter().map(|(operation, store)| {
             let LatencyReport { per_second, mean_ms, p99_bound_ms, .. } = store.latency;

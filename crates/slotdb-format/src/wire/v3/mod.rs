@@ -9,7 +9,7 @@
 //! | `CreatePinnedIndex` | A position in the table's name |
 //! | `CreditLimits` | The limit of bulk writes, for all |
 //! | `PurgeCheck` | A listing of no conflicts |
-//! | The `selection` of a scan, the `fields` of a watch, the `code` of a denial, the `cluster_version` of a status, the `watches` of the statistics | Absent |
+//! | The `selection` of a scan, the `fields` of a watch, the `code` of a denial, the `cluster_version` of a status, the `watches` and `jobs` of the statistics | Absent |
 //! | `WrittenHeads`, `IsCommitted`, `SplitKeys`, `WatchNodes`, `CloseWatch`, `SetApplicationName` | Absent |
 //! | `OpenWatch` | A `Read`, whose only response ends it |
 //! | `WatchProgress` | A get of no keys |
@@ -20,8 +20,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::BytesMut;
 
 use super::{
-    ClientRequest, ClientResponse, Denial, DenialCode, EncodedSubmission, Refusal, RequestError, RequestFrame,
-    WatchStatistics, decode_client_response, decode_request_frame,
+    ClientRequest, ClientResponse, Denial, DenialCode, EncodedSubmission, JobStatistics, Refusal, RequestError,
+    RequestFrame, WatchStatistics, decode_client_response, decode_request_frame,
 };
 use crate::cluster_version::ClusterVersion;
 use crate::codec::{DecodeError, append_value, decode_value, encode_value, get_encoded_size, take_value};
@@ -114,7 +114,7 @@ impl NodeAdapter {
                 Some(remove_suffix(encode_value(response), &status.cluster_version))
             }
             ClientResponse::Statistics { statistics, .. } => {
-                Some(remove_suffix(encode_value(response), &statistics.watches))
+                Some(remove_suffix(encode_value(response), &(&statistics.watches, statistics.jobs)))
             }
             ClientResponse::SubmitFailed { error, .. } | ClientResponse::Read { result: Err(error), .. } => {
                 let RequestError::Refused(Refusal::PermissionDenied(denial)) = error else { return None };
@@ -221,7 +221,7 @@ impl ClientAdapter {
                 return decode_value(&append_value(&ClusterVersion::V4.to_number(), body.to_vec()));
             }
             (STATISTICS_RESPONSE_TAG, _) => {
-                return decode_value(&append_value(&WatchStatistics::default(), body.to_vec()));
+                return decode_value(&append_value(&<(WatchStatistics, JobStatistics)>::default(), body.to_vec()));
             }
             (SUBMIT_FAILED_TAG, fields) => take_value::<IntentId>(fields)?.1,
             (READ_RESPONSE_TAG, fields)
