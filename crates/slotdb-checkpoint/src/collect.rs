@@ -107,7 +107,7 @@ async fn collect_checkpoints(bucket: &impl CheckpointBucket, record: &Checkpoint
     delete_numbered_objects(bucket, CHECKPOINT_DIRECTORY, 1..record.number.0, is_dead).await
 }
 
-/// A store that ignores `If-Match` on an absent object keeps the PUTs with which nodes test their access.
+/// A store that ignores `If-Match` on an absent object keeps the PUTs with which release 0.4.0 tests its access.
 async fn collect_probes(bucket: &impl CheckpointBucket) -> Result<(), StorageError> {
     let prefix = format!("{LOG_DIRECTORY}/probe-");
     let objects = bucket.list_objects(LOG_DIRECTORY, Some(prefix.clone())).map_ok(|object| object.path);

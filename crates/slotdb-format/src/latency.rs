@@ -15,9 +15,9 @@ pub const MAX_OUTLIER_COUNT: usize = SAMPLE_CAPACITY / TAIL_DIVISOR;
 /// The resolution of the timers that wait for an estimate. Shorter samples are rounded up to it.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// A busy host can leave a thread unscheduled for this long, and a second request would wait as well.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
+pub const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
 /// The typical latency of a slow regional store.
-const DEFAULT_INITIAL_LATENCY: Duration = Duration::from_millis(125);
+pub const DEFAULT_INITIAL_LATENCY: Duration = Duration::from_millis(125);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct LatencyEstimator {

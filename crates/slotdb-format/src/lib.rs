@@ -19,6 +19,7 @@ pub mod planted_bugs;
 pub mod section;
 pub mod segment;
 pub mod store;
+pub mod store_proxy;
 pub mod stored;
 mod stored_value;
 pub mod time;

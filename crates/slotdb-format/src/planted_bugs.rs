@@ -157,10 +157,12 @@ pub enum PlantedBug {
     TakeoverInOnePass,
     /// A candidate outruns any leader that it finds at work.
     CandidateNeverYields,
-    /// A leader's heartbeats report no failing read, listing or delete.
-    LeaderOmitsFailingReads,
-    /// A standby tests a leader's failing reads with PUTs alone.
-    StandbyProbesOnlyPuts,
+    /// Every repeat of a store request takes the direct route.
+    RepeatOnSameRoute,
+    /// A node repeats its late and failed store requests without a budget.
+    RepeatWithoutBudget,
+    /// A node counts as degraded although its peer's requests fail as often as its own.
+    DegradeWithoutComparison,
     /// A deposed leader replaces a successor that has no followers.
     DeposedLeaderReplacesSuccessor,
     /// A node without the store does not tell its clients to leave.

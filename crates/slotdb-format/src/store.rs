@@ -76,12 +76,6 @@ pub enum ObjectName {
     TimeLags,
     /// One version of the abort list.
     AbortList(u64),
-    /// The name of a PUT whose condition cannot hold. No such object exists.
-    Probe(NodeId, u64),
-    /// A probe that is stored. Its name starts with that of a slot, so it has the slot's partition and is collected with it.
-    SlotProbe(SlotNumber, NodeId, u64),
-    /// A name among the tables that no object has.
-    TableProbe,
     /// A slot of the zonal log of `epoch_id`, in one zonal bucket. Every other object is in the regional bucket.
     Zonal {
         /// Selects the bucket, and is no part of the path.
@@ -110,11 +104,6 @@ impl fmt::Display for ObjectName {
             Self::Zonal { epoch_id: EpochId { claim_slot, node_id }, slot_number, .. } => {
                 write!(formatter, "{ZONAL_DIRECTORY}/{:020}-{node_id}/{:020}", claim_slot.0, slot_number.0)
             }
-            Self::Probe(node_id, number) => write!(formatter, "{LOG_DIRECTORY}/probe-{node_id}-{number}"),
-            Self::SlotProbe(slot_number, node_id, number) => {
-                write!(formatter, "{}-probe-{node_id}-{number}", Self::Slot(*slot_number))
-            }
-            Self::TableProbe => formatter.write_str("tables/probe"),
             Self::Lease => formatter.write_str("lease"),
             Self::ResumeSlot => formatter.write_str("resume-slot"),
             Self::TimeLags => formatter.write_str(crate::legacy::clock::TIME_LAGS_PATH),
@@ -126,13 +115,13 @@ impl fmt::Display for ObjectName {
 }
 
 /// The store's token for one version of an object.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ObjectVersion {
     pub etag: Option<String>,
     pub version: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PutCondition {
     CreateOnly,
     IfMatch(ObjectVersion),
@@ -189,22 +178,6 @@ pub struct StoredObject {
     pub version: ObjectVersion,
     /// When the object was written, by the store's clock.
     pub modified_at: Timestamp,
-}
-
-/// A node's background work on checkpoints, whose requests its state machine does not see.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum CheckpointTask {
-    /// Looks for a newer checkpoint, and opens it.
-    Open,
-    Write,
-    /// Deletes the garbage of a checkpoint that the node has written.
-    Collect,
-    /// Finds the zonal buckets to collect.
-    ListZones,
-    /// As `Collect`, in one zonal bucket.
-    CollectZone(ZonalBucketId),
-    /// The compactions, and the job that writes the base of a purge or an expiry.
-    Compact,
 }
 
 #[cfg(test)]

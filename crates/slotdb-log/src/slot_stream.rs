@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use slotdb_format::ids::SlotNumber;
+use slotdb_format::latency::DEFAULT_INITIAL_LATENCY;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
@@ -27,6 +28,8 @@ const MAX_RUN_AHEAD: u64 = 2048;
 /// No later slot repeats a claim, and every verdict waits for it. So the delay between its hedges doubles
 /// from this fraction of the hedge delay.
 const CLAIM_HEDGE_DIVISOR: u32 = 16;
+/// Once no PUT has been answered for this many hedge delays, the delay of the oldest missing slot no longer doubles.
+const OUTAGE_INTERVAL_COUNT: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum StreamTag {
@@ -58,6 +61,8 @@ struct MissingSlot {
     retry: Backoff,
     /// The PUTs that have no response yet.
     in_flight_count: u32,
+    /// If it is the oldest, it is sent again by this time, so that the end of an outage shows soon.
+    outage_retry_at: Instant,
     /// Whether a PUT of this slot has been sent again.
     is_retried: bool,
 }
@@ -72,6 +77,8 @@ pub(crate) struct SlotStream {
     missing_slots: BTreeMap<SlotNumber, MissingSlot>,
     reads: VecDeque<(StreamTag, SlotNumber)>,
     current_at: Option<Instant>,
+    /// The latest answer to a PUT.
+    answered_at: Instant,
 }
 
 impl SlotStream {
@@ -87,6 +94,7 @@ impl SlotStream {
             missing_slots: BTreeMap::new(),
             reads: VecDeque::new(),
             current_at: None,
+            answered_at: Instant(0),
         }
     }
 
@@ -156,8 +164,14 @@ impl SlotStream {
     /// The same for a slot that does not delay the next one, such as a claim.
     pub fn start_unpaced_slot(&mut self, now: Instant, chunks: Vec<Bytes>) {
         assert!(self.is_window_open(), "slot {} is outside the window", self.next_slot);
-        let missing =
-            MissingSlot { chunks, started_at: now, retry: Backoff::default(), in_flight_count: 0, is_retried: false };
+        let missing = MissingSlot {
+            chunks,
+            started_at: now,
+            retry: Backoff::default(),
+            in_flight_count: 0,
+            outage_retry_at: Instant::NEVER,
+            is_retried: false,
+        };
         self.missing_slots.insert(self.next_slot, missing);
         self.next_slot = self.next_slot.next();
     }
@@ -187,22 +201,31 @@ impl SlotStream {
     }
 
     fn iter_due_times(&self) -> impl Iterator<Item = (SlotNumber, Instant)> {
-        self.missing_slots.iter().map(|(&number, missing)| (number, self.get_due_time(number, &missing.retry)))
+        self.missing_slots.iter().map(|(&number, missing)| (number, self.get_due_time(number, missing)))
     }
 
     /// A slot's start pays for its first PUT. The later ones wait for the pacer.
-    fn get_due_time(&self, slot_number: SlotNumber, retry: &Backoff) -> Instant {
+    fn get_due_time(&self, slot_number: SlotNumber, missing: &MissingSlot) -> Instant {
+        let retry = &missing.retry;
         if *retry == Backoff::default() {
             return Instant(0);
         }
         let due_at = if slot_number == self.claim_slot { retry.due_at } else { self.hedges.get_due_time(retry) };
-        due_at.max(self.pacer.get_next_retry_time())
+        let is_oldest = slot_number == self.get_complete_below();
+        let outage_retry_at =
+            missing.outage_retry_at.max(self.answered_at + self.get_outage_interval() * OUTAGE_INTERVAL_COUNT);
+        due_at.min(if is_oldest { outage_retry_at } else { Instant::NEVER }).max(self.pacer.get_next_retry_time())
+    }
+
+    fn get_outage_interval(&self) -> Duration {
+        self.pacer.get_hedge_delay().max(DEFAULT_INITIAL_LATENCY)
     }
 
     /// Every request names an [`ObjectName::Slot`].
     pub fn poll_request(&mut self, now: Instant) -> Option<(StreamTag, StoreRequest)> {
         let due_slot = self.iter_due_times().find(|(_, due_at)| *due_at <= now);
         if let Some((slot_number, _)) = due_slot {
+            let outage_interval = self.get_outage_interval();
             let missing = self.missing_slots.get_mut(&slot_number).expect("a due slot is missing");
             let is_repeated_claim = slot_number == self.claim_slot && missing.retry != Backoff::default();
             let hedge_delay = self.pacer.get_hedge_delay() / if is_repeated_claim { CLAIM_HEDGE_DIVISOR } else { 1 };
@@ -217,6 +240,9 @@ impl SlotStream {
             let byte_count = missing.chunks.iter().map(Bytes::len).sum();
             self.pacer.record_put_start(byte_count);
             self.hedges.start_attempt(&mut missing.retry, now, hedge_delay + get_transfer_time(byte_count));
+            // A large slot's repeats could fill a slow link.
+            let interval = outage_interval + get_transfer_time(byte_count) * 16;
+            missing.outage_retry_at = (now + interval).max(missing.started_at + interval * OUTAGE_INTERVAL_COUNT);
             let (name, chunks) = (ObjectName::Slot(slot_number), missing.chunks.clone());
             let request = StoreRequest::Put { name, chunks, condition: PutCondition::CreateOnly };
             return Some((StreamTag::Put { slot_number, sent_at: now, byte_count }, request));
@@ -229,6 +255,7 @@ impl SlotStream {
         if let StreamTag::Put { slot_number, sent_at, byte_count } = tag {
             if response != StoreResponse::Failed {
                 self.hedges.record_answer(sent_at);
+                self.answered_at = now;
             }
             self.pacer.record_put_end(byte_count);
             self.missing_slots.entry(slot_number).and_modify(|missing| missing.in_flight_count -= 1);

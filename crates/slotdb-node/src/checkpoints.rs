@@ -42,10 +42,6 @@ impl Checkpoints {
             .jobs
             .get_or_init(|| service.get_jobs().clone())
             .set_network(Arc::new(PeerJobNetwork(context.peer_client.clone())));
-        let observer_context = context.clone();
-        service.observe_tasks(move |task, is_success| {
-            observer_context.inputs.push_completion(Event::Input(Input::TaskEnded { task, is_success }));
-        });
         Ok((Self { service, context: context.clone() }, checkpoint))
     }
 

@@ -24,6 +24,7 @@ use crate::inputs::InputQueue;
 use crate::read_executor::ReadExecutor;
 use crate::statistics::{Statistics, convert_histogram};
 use crate::store_access::StoreAccess;
+use crate::store_proxy::StoreProxy;
 use crate::zonal::Zonal;
 use crate::{Access, NodeError, NodeOptions, Runtimes};
 
@@ -33,6 +34,7 @@ pub struct Context {
     pub identity: Identity,
     pub zonal: Zonal,
     pub store_access: StoreAccess,
+    pub store_proxy: StoreProxy,
     pub peer_client: Arc<RequestClient>,
     /// Set once the first checkpoint is open.
     pub jobs: OnceLock<Arc<slotdb_store::JobService>>,
@@ -69,7 +71,13 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(options: NodeOptions, runtimes: Runtimes, database_id: DatabaseId, zonal: Zonal) -> Arc<Self> {
+    pub fn new(
+        options: NodeOptions,
+        runtimes: Runtimes,
+        database_id: DatabaseId,
+        zonal: Zonal,
+        store_proxy: StoreProxy,
+    ) -> Arc<Self> {
         let cancellation = CancellationToken::new();
         Arc::new_cyclic(|context| Self {
             peer_client: Arc::new(RequestClient::new(context.clone())),
@@ -80,6 +88,7 @@ impl Context {
             identity: Identity::new(database_id, &options),
             watched_addresses: Mutex::default(),
             zonal,
+            store_proxy,
             store_access: StoreAccess::default(),
             statistics: Arc::default(),
             checkpoint_service: OnceLock::new(),

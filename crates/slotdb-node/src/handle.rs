@@ -25,6 +25,7 @@ use crate::identity::{load_predecessor_id, refuse_backup, select_database};
 use crate::inputs::Event;
 use crate::reactor::Reactor;
 use crate::security::Grant;
+use crate::store_proxy::StoreProxy;
 use crate::warming::{keep_connections_warm, keep_zonal_buckets_warm};
 use crate::zonal::Zonal;
 use crate::{Access, ClientLabel, NodeError, NodeOptions, Runtimes, Security, connections};
@@ -51,7 +52,11 @@ pub async fn start_node_with_faults(options: NodeOptions, faults: InjectedFaults
     startup.await.map_err(|error| NodeError::Internal(error.to_string()))?
 }
 
-async fn open_node(options: NodeOptions, runtimes: Runtimes, faults: InjectedFaults) -> Result<NodeHandle, NodeError> {
+async fn open_node(
+    mut options: NodeOptions,
+    runtimes: Runtimes,
+    faults: InjectedFaults,
+) -> Result<NodeHandle, NodeError> {
     let (bucket, started_at) = (options.bucket.clone(), slotdb_store::read_monotonic_clock());
     let convert_error = |error: BucketError| NodeError::from_bucket(&bucket, &error);
     let probe = async { tokio::try_join!(bucket.probe_for_node(), bucket.read_database_id()) };
@@ -60,9 +65,12 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes, faults: InjectedFau
     let ((), database_id) = probe_result.map_err(convert_error)?;
     backup_result?;
     let database_id = select_database(&options, database_id).await?;
+    let store_proxy = StoreProxy::new();
+    options.bucket = bucket.with_routes(&store_proxy.routes);
     let zonal = Zonal::open(&options, database_id).await?;
 
-    let context = Context::new(options, runtimes, database_id, zonal);
+    let context = Context::new(options, runtimes, database_id, zonal, store_proxy);
+    context.store_proxy.set_peer_client(&context.peer_client);
     let cancel_on_error = context.cancellation.clone().drop_guard();
     let client = ObjectClient::new(bucket.get_object_store());
     let convert_read_error = |error: StorageError| NodeError::from_bucket(&bucket, &error);

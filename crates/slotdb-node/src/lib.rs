@@ -27,6 +27,7 @@ mod reads;
 pub mod security;
 mod statistics;
 mod store_access;
+mod store_proxy;
 mod warming;
 mod watches;
 mod zonal;

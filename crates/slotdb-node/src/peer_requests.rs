@@ -5,11 +5,13 @@ use std::sync::Arc;
 use slotdb_cluster::wire::requests::{PeerRequest, PeerResponse};
 
 use crate::context::Context;
+use crate::store_proxy::execute_for_peer;
 
 /// Runs on the commit runtime, so it must move CPU work elsewhere. It is dropped when the sender cancels.
 pub async fn handle_peer_request(context: Arc<Context>, request: PeerRequest) -> PeerResponse {
     match request {
         PeerRequest::Echo(bytes) => PeerResponse::Echo(bytes),
         PeerRequest::Job(job) => PeerResponse::Job(crate::jobs::handle_job(&context, job).await),
+        PeerRequest::Store(request) => PeerResponse::Store(execute_for_peer(context, request).await),
     }
 }

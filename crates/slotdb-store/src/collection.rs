@@ -13,7 +13,7 @@ use slotdb_checkpoint::{
     ZonalCollector, is_full_listing_due,
 };
 use slotdb_format::log::ZonalBucketId;
-use slotdb_format::store::{CheckpointTask, PutCondition, StoredObject};
+use slotdb_format::store::{PutCondition, StoredObject};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -73,7 +73,6 @@ pub(crate) async fn run_collector(
     client: ObjectClient,
     publications: Publications,
     collected: watch::Sender<CollectionProgress>,
-    on_result: impl Fn(CheckpointTask, bool),
 ) {
     let (mut schedule, mut collector) = (Schedule::new(publications), Collector::default());
     while let Some(publication) = schedule.wait_for_publication().await {
@@ -89,7 +88,6 @@ pub(crate) async fn run_collector(
             Ok(collected.send_replace(progress))
         };
         let result = collect.await;
-        on_result(CheckpointTask::Collect, result.is_ok());
         if let Err(error) = result {
             schedule.record_failure(&error);
         }
@@ -97,11 +95,7 @@ pub(crate) async fn run_collector(
 }
 
 /// Collects every zonal bucket that a node was ever configured with, whatever the setting of this one is.
-pub(crate) async fn run_zonal_collectors(
-    client: ObjectClient,
-    publications: Publications,
-    on_result: impl Fn(CheckpointTask, bool) + Clone + Send + 'static,
-) {
+pub(crate) async fn run_zonal_collectors(client: ObjectClient, publications: Publications) {
     let Some(buckets) = client.get_zonal_buckets() else { return };
     let mut schedule = Schedule::new(publications.clone());
     let (mut tasks, mut bucket_ids, mut listed) = (JoinSet::new(), HashSet::new(), None);
@@ -112,17 +106,11 @@ pub(crate) async fn run_zonal_collectors(
             continue;
         }
         let result = client.list_zonal_bucket_ids().await;
-        on_result(CheckpointTask::ListZones, result.is_ok());
         match result {
             Ok(listed_ids) => {
                 listed = Some((epoch_id, publication.record.cursor.head.time));
                 for bucket_id in listed_ids.into_iter().filter(|bucket_id| bucket_ids.insert(*bucket_id)) {
-                    tasks.spawn(run_zonal_collector(
-                        buckets.clone(),
-                        bucket_id,
-                        publications.clone(),
-                        on_result.clone(),
-                    ));
+                    tasks.spawn(run_zonal_collector(buckets.clone(), bucket_id, publications.clone()));
                 }
             }
             Err(error) => schedule.record_failure(&error),
@@ -130,16 +118,10 @@ pub(crate) async fn run_zonal_collectors(
     }
 }
 
-async fn run_zonal_collector(
-    buckets: ZonalBuckets,
-    bucket_id: ZonalBucketId,
-    publications: Publications,
-    on_result: impl Fn(CheckpointTask, bool),
-) {
+async fn run_zonal_collector(buckets: ZonalBuckets, bucket_id: ZonalBucketId, publications: Publications) {
     let (mut schedule, mut collector) = (Schedule::new(publications), ZonalCollector::new(bucket_id));
     while let Some(publication) = schedule.wait_for_publication().await {
         let result = collect_zone(&buckets, &mut collector, bucket_id, &publication).await;
-        on_result(CheckpointTask::CollectZone(bucket_id), result.is_ok());
         if let Err(error) = result {
             schedule.record_failure(&error);
         }

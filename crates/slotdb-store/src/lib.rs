@@ -19,8 +19,8 @@ mod zonal;
 pub use background::{create_worker, start_checkpointer, start_engine, start_threads};
 pub use bucket::retry::RETRY_TIMEOUT;
 pub use bucket::{
-    Bucket, BucketError, BucketOptions, Credentials, MirrorAccess, RequestCounts, RequestOutcome, TimedRequest,
-    parse_bucket_url, parse_endpoint,
+    Bucket, BucketError, BucketOptions, Credentials, MirrorAccess, RequestCounts, RequestOutcome, StoreRoutes,
+    TimedRequest, parse_bucket_url, parse_endpoint,
 };
 pub use config::StorageConfig;
 pub use history::{HistoryScanner, LogScanner, recover_state};

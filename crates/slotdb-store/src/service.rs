@@ -3,9 +3,8 @@
 //! One task follows the floor and hands each new checkpoint to the node once it is warm. Another
 //! writes checkpoints while the node is the checkpointer, and others collect garbage behind it.
 
-use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,7 +15,6 @@ use slotdb_checkpoint::{
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogHead};
 use slotdb_format::model::{QueryResult, ReadRequest, ReadResponse, RetentionStatus};
-use slotdb_format::store::CheckpointTask;
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_history::{DEFAULT_STEP_BYTES, History, read_slot_step};
@@ -58,11 +56,7 @@ pub struct LogEnd {
     pub log_time: Timestamp,
 }
 
-/// Takes a task and whether its latest attempt has succeeded.
-type TaskObserver = Box<dyn Fn(CheckpointTask, bool) + Send + Sync>;
-
 struct Shared {
-    task_observer: OnceLock<TaskObserver>,
     client: ObjectClient,
     cache: Arc<TableCache>,
     history: History<ObjectClient>,
@@ -83,12 +77,6 @@ struct Shared {
     refreshed_at: Mutex<Option<Instant>>,
 }
 
-impl Shared {
-    fn report_result(&self, task: CheckpointTask, is_success: bool) {
-        self.task_observer.get().into_iter().for_each(|observer| observer(task, is_success));
-    }
-}
-
 impl CheckpointService {
     /// Opens the newest checkpoint. Each later one is passed to `on_checkpoint`, which must not block.
     pub async fn open(
@@ -104,7 +92,6 @@ impl CheckpointService {
 
         let default_ms = u64::try_from(config.history_retention.as_millis()).unwrap_or(u64::MAX);
         let shared = Arc::new(Shared {
-            task_observer: OnceLock::new(),
             history: History::new(client.clone(), cache.clone(), DEFAULT_STEP_BYTES),
             jobs: Arc::new(JobService::new(client.clone(), cache.clone(), Arc::new(slotdb_lsm::segments::NoSegments))),
             client,
@@ -129,16 +116,9 @@ impl CheckpointService {
         let mut tasks = JoinSet::new();
         tasks.spawn(follow_checkpoints(shared.clone(), reader, on_checkpoint));
         tasks.spawn(run_writer(shared.clone(), publication_sender));
-        let collector_shared = shared.clone();
-        let on_result = move |task, is_success| collector_shared.report_result(task, is_success);
-        tasks.spawn(run_zonal_collectors(shared.client.clone(), publications.clone(), on_result.clone()));
-        tasks.spawn(run_collector(shared.client.clone(), publications, shared.collected.clone(), on_result));
+        tasks.spawn(run_zonal_collectors(shared.client.clone(), publications.clone()));
+        tasks.spawn(run_collector(shared.client.clone(), publications, shared.collected.clone()));
         Ok((Self { shared, _tasks: Arc::new(tasks) }, checkpoint))
-    }
-
-    /// `observer` learns whether each later attempt at a task has succeeded, and must not block. Only the first is kept.
-    pub fn observe_tasks(&self, observer: impl Fn(CheckpointTask, bool) + Send + Sync + 'static) {
-        self.shared.task_observer.get_or_init(|| Box::new(observer));
     }
 
     /// Handles `Output::WriteCheckpoint` without blocking. The layers are written over the newest
@@ -260,16 +240,7 @@ async fn follow_checkpoints(shared: Arc<Shared>, mut reader: Arc<TableReader>, o
             continue;
         }
         let is_reload = shared.is_reload_requested.swap(false, Ordering::Relaxed);
-        let mut poll = pin!(open_newer_checkpoint(&shared));
-        let result = loop {
-            match timeout(MAX_POLL_INTERVAL, &mut poll).await {
-                Ok(result) => break result,
-                // The poll itself fails only after its retries, which take up to a minute.
-                Err(_) => shared.report_result(CheckpointTask::Open, false),
-            }
-        };
-        shared.report_result(CheckpointTask::Open, result.is_ok());
-        let has_moved = match result {
+        let has_moved = match open_newer_checkpoint(&shared).await {
             Ok(newer) => newer.map(|newer| reader = newer).is_some(),
             Err(error) => {
                 tracing::warn!(%error, "cannot open the newest checkpoint");
@@ -357,7 +328,6 @@ async fn write_checkpoints(
         checkpointer.collected = *shared.collected.borrow();
         let result = checkpointer.write_checkpoint(&shared.client, &layers).await;
         drop(layers);
-        shared.report_result(CheckpointTask::Write, result.is_ok());
         shared.poll_requested.notify_one();
         match result {
             Ok(None) => {}
@@ -371,9 +341,6 @@ async fn write_checkpoints(
                 (own_number, unarchived) = (record.number, record.history.unarchived);
                 if let Err(error) = checkpointer.start_background_work(&shared.client, record).await {
                     tracing::warn!(%error, "a compaction or a purge failed and is retried");
-                }
-                if let Some(is_success) = checkpointer.take_background_result() {
-                    shared.report_result(CheckpointTask::Compact, is_success);
                 }
                 publications.send_replace(Some(publication));
             }

@@ -23,7 +23,6 @@ mod identity;
 mod import_dialects;
 mod import_progress;
 mod indexes;
-mod known_issues;
 mod maintenance;
 mod member_names;
 mod mirror;
@@ -38,6 +37,7 @@ mod servers;
 mod slow_store;
 mod standard_output;
 mod store;
+mod store_routes;
 #[cfg(target_os = "linux")]
 mod suspension;
 mod token_ids;

@@ -27,8 +27,10 @@ pub(crate) struct LeaderView {
     pub is_taking_over: bool,
     /// A leader serves other nodes and not this one, or only seconds late, so clients should move.
     pub is_partitioned: bool,
-    /// Some kind of store request keeps failing on this node, so clients should move.
+    /// This node's requests to the store fail, and those of another may not, so clients must move.
     pub is_access_impaired: bool,
+    /// Some of its requests work only through a peer, so clients should move.
+    pub is_degraded: bool,
     /// By how much the cluster's slowness delays the replacement of a failed leader.
     pub detection_delay: Duration,
     /// The leader may have an older format, and then cannot read an inbox object or an abort list of this node.

@@ -140,8 +140,6 @@ fn get_unexpired((delay, expires_at): (Duration, Instant), now: Instant) -> Dura
 pub(crate) struct Timeouts {
     /// The delays of each leader that this node has followed, and its own.
     delay: PeerDelay,
-    /// The silences of PUTs for which leaders were replaced.
-    store_delay: PeerDelay,
     /// The longest delay in the latest heartbeat. It covers the time before this node followed that leader.
     reported_delay: Duration,
     /// When that delay expires. Without its age, that counts from the first heartbeat with its value.
@@ -158,7 +156,6 @@ impl Timeouts {
     pub fn new(now: Instant) -> Self {
         Self {
             delay: PeerDelay::new(now),
-            store_delay: PeerDelay::new(now),
             reported_delay: Duration::ZERO,
             reported_until: now,
             put_latency: Duration::ZERO,
@@ -172,7 +169,6 @@ impl Timeouts {
         let is_backlog =
             delay <= MAX_SINGLE_DELAY && self.backlog_until.is_some_and(|until| now + BACKLOG_DURATION / 2 < until);
         self.delay.record_delay(now, if is_backlog { Duration::ZERO } else { delay });
-        self.store_delay.record_delay(now, Duration::ZERO);
         self.backlog_until.take_if(|until| *until <= now);
     }
 
@@ -194,19 +190,6 @@ impl Timeouts {
     /// Another node has replaced a leader whose message was `delay` late.
     pub fn record_timeout(&mut self, now: Instant, delay: Duration) {
         self.delay.record_timeout(now, delay);
-    }
-
-    /// A leader was replaced after its PUTs had no answer for `silence`. Leaders that lose the store one after another
-    /// are only slow, as behind a link that the load saturates, so each then gets more time.
-    pub fn record_store_timeout(&mut self, now: Instant, silence: Duration) {
-        if silence >= self.get_store_timeout() {
-            self.store_delay.record_timeout(now, silence);
-        }
-    }
-
-    /// How much longer a leader's PUTs may go unanswered: over a second after two such takeovers.
-    pub fn get_store_allowance(&self) -> Duration {
-        (self.store_delay.longest.saturating_sub(MIN_TOLERANCE) * 4).min(MAX_TOLERANCE)
     }
 
     pub fn set_reported_delay(&mut self, now: Instant, delay: Duration, age: Option<Duration>) {
@@ -267,6 +250,11 @@ impl Timeouts {
     /// A working leader commits a write within this time.
     pub fn get_commit_timeout(&self) -> Duration {
         self.get_store_timeout() * 4 + self.get_detection_delay()
+    }
+
+    /// A node whose requests have no answer on any route for this long has lost the store.
+    pub fn get_silence_limit(&self) -> Duration {
+        (self.get_commit_timeout() * 2).max(MAX_TOLERANCE)
     }
 
     /// A standby notices a failure and completes its takeover within this time.

@@ -12,11 +12,7 @@ impl Follower {
         self.store_loss_link = link.filter(|_| is_lost);
         if is_lost != was_reported {
             let report = if is_lost { AccessReport::StoreLost } else { AccessReport::StoreRestored };
-            self.send_access_report(report, effects);
+            self.send_to_leader(PeerMessage::ReportAccess(report), effects);
         }
-    }
-
-    pub fn send_access_report(&self, report: AccessReport, effects: &mut Effects) {
-        self.send_to_leader(PeerMessage::ReportAccess(report), effects);
     }
 }

@@ -1,8 +1,8 @@
 //! The election rule. A wrong decision costs time and is never unsafe.
 //!
 //! A standby takes over when its leader has failed, one takeover timeout later for each standby ahead of it. The
-//! leader has failed if it has stopped, if it is silent and a second node agrees, or if it has lost the store and the
-//! standby has not. No read of the log precedes that. A leader that was deposed has failed if the log shows no claim
+//! leader has failed if it has stopped, if it is silent and a second node agrees, or if its log is stalled and it
+//! cannot send requests through a follower. No read of the log precedes that. A leader that was deposed has failed if the log shows no claim
 //! of a successor. Any other node must win the lease first.
 
 use std::time::Duration;

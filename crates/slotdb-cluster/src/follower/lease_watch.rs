@@ -9,7 +9,7 @@ use slotdb_format::stored::lease::{Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::Instant;
 
 use crate::clock::LogClock;
-use crate::election::store_access::StoreSilence;
+use crate::election::store_silence::StoreSilence;
 use crate::node::effects::Effects;
 use crate::node::operation::{LeaseTag, Operation};
 

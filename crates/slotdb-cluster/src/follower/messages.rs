@@ -8,8 +8,6 @@ use slotdb_format::wire::SubmissionGroup;
 use super::Follower;
 use super::election::Succession;
 use super::session::LeaderSession;
-use super::store_check::StoreChecks;
-use crate::election::store_access::is_log_writable;
 use crate::election::timeouts::Timeouts;
 use crate::node::effects::Effects;
 use crate::node::io::PeerLink;
@@ -155,11 +153,8 @@ impl Follower {
         link: PeerLink,
         leader: Option<(String, Duration)>,
         is_deposed: bool,
-        timeouts: &mut Timeouts,
+        timeouts: &Timeouts,
     ) {
-        if is_deposed && self.is_following(link) {
-            self.record_store_timeout(now, timeouts);
-        }
         self.session.take_if(|session| session.link == link);
         let is_from_own_leader =
             self.links.get_address(link) == self.succession.as_ref().map(|succession| &*succession.leader_address);
@@ -200,7 +195,8 @@ impl Follower {
         let is_same_link = self.is_following(link);
         // Another leader that has lost the store may not know that it has been replaced.
         let is_known = is_same_link || (is_same_leader && self.get_rank().is_some());
-        if !is_known && !is_log_writable(heartbeat.stall, heartbeat.store_silence, timeouts) {
+        let is_log_writable = heartbeat.stall < timeouts.get_commit_timeout();
+        if !is_known && !is_log_writable {
             return None;
         }
         if !is_same_link {
@@ -243,10 +239,9 @@ impl Follower {
             was_active: heartbeat.cursor.is_some(),
             deposed_at: None,
         });
-        let is_log_writable = is_log_writable(heartbeat.stall, heartbeat.store_silence, timeouts);
+        let is_log_writable = heartbeat.stall < timeouts.get_commit_timeout();
         self.session = Some(LeaderSession { link, heartbeat, is_leader_receiving: true, is_log_writable });
         (!is_same_link).then(|| {
-            self.store_checks = StoreChecks::default();
             effects.send(link, PeerMessage::Introduce { node_id: self.node_id });
             self.relay.take_link_loss();
             self.relay.close_subscribers(effects);

@@ -11,7 +11,6 @@ mod relay;
 mod rounds;
 mod search;
 mod session;
-mod store_check;
 mod takeover;
 
 use std::time::Duration;
@@ -31,14 +30,13 @@ use self::relay::Relay;
 use self::rounds::{RoundInputs, Rounds};
 use self::search::Search;
 use self::session::LeaderSession;
-use self::store_check::StoreChecks;
 use crate::clock::LogClock;
 use crate::election::leader_view::{LeaderHealth, LeaderView};
 use crate::election::timeouts::Timeouts;
 use crate::node::config::NodeConfig;
 use crate::node::effects::Effects;
 use crate::node::io::{CloseCause, PeerLink};
-use crate::node::operation::{CheckTag, LeaseTag};
+use crate::node::operation::LeaseTag;
 use crate::replica::Replica;
 use crate::wire::{LINK_TIMEOUT, PeerMessage, STANDBY_PING_INTERVAL};
 
@@ -61,8 +59,8 @@ pub(super) struct Follower {
     rank_unverified_until: Instant,
     /// `Some` while no leader is heard.
     search: Option<Search>,
-    /// Empty unless the leader is heard, and reports that its requests fail.
-    store_checks: StoreChecks,
+    /// The last time at which this node's own requests to the store had been unanswered for a store timeout.
+    pub store_silent_at: Instant,
     /// The link of the session in which this node has reported that it lacks the store.
     store_loss_link: Option<PeerLink>,
     relay: Relay,
@@ -89,7 +87,7 @@ impl Follower {
             answered_ping_sent_at: now,
             rank_unverified_until: now,
             search: Some(search),
-            store_checks: StoreChecks::default(),
+            store_silent_at: now,
             store_loss_link: None,
             relay: Relay::default(),
             rounds: Rounds::default(),
@@ -115,19 +113,24 @@ impl Follower {
         follower
     }
 
+    /// The role of a leader that has asked its standby at `successor_address` to take over.
+    pub fn new_resigned(now: Instant, config: &NodeConfig, successor_address: &str) -> Self {
+        let mut follower = Self::new_deposed(now, config, Some(successor_address), false);
+        follower.search.iter_mut().for_each(|search| search.activity.was_deposed = false);
+        follower
+    }
+
+    /// Whether this node is known to reach none of the nodes that a leader serves.
+    pub fn is_cut_off(&self) -> bool {
+        self.is_partitioned
+    }
+
     fn is_following(&self, link: PeerLink) -> bool {
         self.session.as_ref().is_some_and(|session| session.link == link)
     }
 
     fn get_responsive_session(&self) -> Option<&LeaderSession> {
         self.session.as_ref().filter(|_| self.search.is_none())
-    }
-
-    /// Call it when a leader that this node hears is replaced.
-    fn record_store_timeout(&self, now: Instant, timeouts: &mut Timeouts) {
-        if let Some(session) = self.get_responsive_session() {
-            timeouts.record_store_timeout(now, session.heartbeat.store_silence);
-        }
     }
 
     fn get_rank(&self) -> Option<u32> {
@@ -258,10 +261,6 @@ impl Follower {
         }
     }
 
-    pub fn handle_probe_response(&mut self, now: Instant, tag: CheckTag, response: &StoreResponse) {
-        self.store_checks.handle_response(now, tag, response);
-    }
-
     /// Time in which this node itself did not run is not the leader's silence.
     pub fn discount_own_stall(&mut self, now: Instant, stall: Duration, timeouts: &Timeouts) {
         self.silence_started_at = now.min(self.silence_started_at + stall);
@@ -353,7 +352,6 @@ impl Follower {
             // A standby's takeover normally ends the search before the lease could name it.
             let read_at = now + timeouts.get_store_timeout();
             self.search = Some(Search::new(self.silence_started_at, self.node_id, read_at, false));
-            self.store_checks = StoreChecks::default();
             self.links.request_pings();
         }
         // No heartbeat reports the store's latency now. A PUT takes about as long as three GETs.

@@ -8,6 +8,6 @@ pub(super) struct LeaderSession {
     pub heartbeat: Heartbeat,
     /// `false` from the leader's `NotReceiving` until its next `Receiving` or heartbeat.
     pub is_leader_receiving: bool,
-    /// The heartbeat reports no silence or stall of the leader's PUTs.
+    /// The heartbeat reports no stall of the leader's log.
     pub is_log_writable: bool,
 }

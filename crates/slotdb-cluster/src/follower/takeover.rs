@@ -7,8 +7,8 @@ use slotdb_format::time::Instant;
 
 use super::Follower;
 use super::election::{Silence, TakeoverPlan};
+use super::session::LeaderSession;
 use crate::clock::LogClock;
-use crate::election::store_access::LeaderFault;
 use crate::election::timeouts::Timeouts;
 use crate::node::effects::Effects;
 use crate::replica::Replica;
@@ -25,16 +25,7 @@ impl Follower {
         let is_resuming = self.search.as_ref().is_some_and(|search| search.is_resuming);
         let has_holder_ended = is_resuming || self.search.as_ref().is_some_and(|search| search.is_holder_refusing);
         let reason = match &self.search {
-            None => {
-                let follower = (self.node_id, self.get_rank().unwrap_or(1), self.store_loss_link.is_some());
-                let leader = (&self.session.as_ref()?.heartbeat, &replica.get_cursor());
-                match self.store_checks.run_due_work(now, follower, leader, timeouts, effects)? {
-                    LeaderFault::Silent | LeaderFault::Stalled => "the leader has lost the store",
-                    LeaderFault::Blocked => "the leader cannot read the log, the inbox or the checkpoint",
-                    LeaderFault::Slow => "the leader's requests to the store are slow",
-                    LeaderFault::DeletesFailing => "the leader cannot delete inbox objects",
-                }
-            }
+            None => self.has_leader_lost_store(now, timeouts).then_some("the leader has lost the store")?,
             Some(_) if is_lease_won => "this node won the lease",
             Some(_) if is_resuming => "this node's previous process was the leader",
             Some(search) => {
@@ -51,7 +42,6 @@ impl Follower {
                 effects.poll_deadline(now, due_at).then_some(reason)?
             }
         };
-        self.record_store_timeout(now, timeouts);
         let (silence, tolerance) = (now - self.silence_started_at, timeouts.get_tolerance());
         tracing::info!(reason, ?silence, ?tolerance, position = replica.state.get_position().0, "taking over the log");
         let has_stopped =
@@ -84,6 +74,17 @@ impl Follower {
                     || succession.deposed_at.is_some()
             }),
         })
+    }
+
+    /// Any other leader repeats its requests through its followers, so a stall of its log is the store's. This one has
+    /// release 0.4.0, or cannot connect to them. Each rank waits a takeover timeout longer.
+    fn has_leader_lost_store(&self, now: Instant, timeouts: &Timeouts) -> bool {
+        let Some(LeaderSession { heartbeat, .. }) = &self.session else { return false };
+        let turn = timeouts.get_takeover_timeout() * self.get_rank().unwrap_or(1);
+        !heartbeat.has_peer_route
+            && heartbeat.stall >= timeouts.get_commit_timeout() * 2 + turn
+            && now - self.store_silent_at >= timeouts.get_commit_timeout() + turn
+            && self.store_loss_link.is_none()
     }
 
     /// Contacts every address at which a leader or its successor could be, and reads or writes the lease.

@@ -7,7 +7,7 @@ use slotdb_format::stored::abort_list::AbortList;
 use slotdb_format::time::Instant;
 use slotdb_log::Backoff;
 
-use crate::election::store_access::StoreSilence;
+use crate::election::store_silence::StoreSilence;
 use crate::inbox::abort_list_reader::AbortListReader;
 use crate::node::effects::Effects;
 use crate::node::operation::{ListCheck, ListWrite, Operation, ResolverTag};

@@ -47,6 +47,8 @@ struct Group {
 pub(super) struct DirectWriter {
     /// The least time that an object has to land, since a fast store's hedge delay is shorter than a thread's stall.
     min_timeout: Duration,
+    /// The longest, since a few stalled PUTs of a node that sends few set its hedge delay.
+    max_timeout: Duration,
     pub queue: SubmissionQueue,
     /// By request number.
     groups: BTreeMap<u64, Group>,
@@ -60,7 +62,7 @@ pub(super) struct DirectWriter {
 
 impl DirectWriter {
     pub fn new(max_fold_delay: Duration) -> Self {
-        Self { min_timeout: max_fold_delay / 8, ..Self::default() }
+        Self { min_timeout: max_fold_delay / 8, max_timeout: max_fold_delay, ..Self::default() }
     }
 
     /// `min_interval` is the shortest time between two objects, or `None` without a leader.
@@ -77,7 +79,7 @@ impl DirectWriter {
                 (self.request_count + 1, now + get_object_interval(min_interval, effects));
             let key_hashes = submissions.iter().map(hash_key).collect();
             self.messages.push_back(PeerMessage::ReserveKeys { request_number: self.request_count, key_hashes });
-            let timeout = effects.store_latency.put.get_hedge_delay().max(self.min_timeout)
+            let timeout = effects.store_latency.put.get_hedge_delay().clamp(self.min_timeout, self.max_timeout)
                 + get_transfer_time(submissions.get_byte_count());
             self.groups
                 .insert(self.request_count, Group { submissions, step: Step::Reserving, deadline: now + timeout });

@@ -12,7 +12,7 @@ use super::relays::{Delivery, RelayCandidate, get_direct_count};
 use crate::election::timeouts::{PeerDelay, Timeouts};
 use crate::node::effects::Effects;
 use crate::replica::Replica;
-use crate::wire::{AccessReport, CreditGrant, Heartbeat, LINK_TIMEOUT, PeerMessage, STANDBY_COUNT, StoreFaults};
+use crate::wire::{AccessReport, CreditGrant, Heartbeat, LINK_TIMEOUT, PeerMessage, STANDBY_COUNT};
 use crate::{Output, PeerLink};
 
 /// A follower loses its rank when its ping is overdue by this many tolerances, and its subscribers by half as many.
@@ -34,6 +34,8 @@ struct FollowerLink {
     sent_position: Position,
     delivery: Delivery,
     link_delay: LinkDelay,
+    /// In its latest heartbeat.
+    sent_rank: Option<u32>,
     is_store_lost: bool,
     /// It has failed at checkpoint duty in this round, which ends when the leader fails too or the holder leaves.
     has_failed_duty: bool,
@@ -46,9 +48,8 @@ pub(super) struct WriterProgress {
     pub current_at: Option<Instant>,
     pub stall: Duration,
     pub next_slot: SlotNumber,
-    pub store_silence: Duration,
     pub grant: CreditGrant,
-    pub faults: StoreFaults,
+    pub has_peer_route: bool,
 }
 
 pub(super) struct Followers {
@@ -102,6 +103,17 @@ impl Followers {
         self.iter_ranked(now).next().map(|follower| follower.link)
     }
 
+    /// The standby's address if it would take over at once and alone, and has the store.
+    pub fn find_ready_standby(&self, now: Instant) -> Option<&str> {
+        let mut ranked = self.iter_ranked(now);
+        let standby = ranked.next().filter(|standby| self.is_current(now, standby) && standby.sent_rank == Some(0))?;
+        ranked.all(|follower| follower.sent_rank != Some(0)).then_some(&standby.address)
+    }
+
+    fn is_current(&self, now: Instant, follower: &FollowerLink) -> bool {
+        !follower.is_store_lost && !follower.delivery.is_lagging(now) && !self.is_overdue(now, follower, 1)
+    }
+
     /// The queueing delay that all followers share.
     pub fn get_link_delay(&self, now: Instant) -> Duration {
         self.iter_ranked(now).map(|follower| follower.link_delay.get_delay()).min().unwrap_or_default()
@@ -136,6 +148,7 @@ impl Followers {
                 sent_position: position,
                 delivery,
                 link_delay: LinkDelay::default(),
+                sent_rank: None,
                 is_store_lost: false,
                 has_failed_duty: false,
             };
@@ -165,7 +178,6 @@ impl Followers {
         }
     }
 
-    /// `link` is `None` for the leader's own report.
     pub fn record_access(&mut self, link: Option<PeerLink>, report: AccessReport) {
         if report == AccessReport::DutyFailed {
             self.is_duty_declined |= link == self.checkpointer;
@@ -218,7 +230,7 @@ impl Followers {
 
     /// Answers the ping that `link` sent at `ping_sent_at` on its own clock.
     pub fn send_heartbeat(
-        &self,
+        &mut self,
         now: Instant,
         (link, ping_sent_at): (PeerLink, Instant),
         own_address: &str,
@@ -242,7 +254,6 @@ impl Followers {
             standby_addresses: ranked.take(STANDBY_COUNT as usize).map(get_address).collect(),
             is_checkpointer: self.checkpointer == Some(link) && progress.cursor.is_some(),
             follower_count: self.links.len() as u32,
-            store_silence: progress.store_silence,
             relay_address: find_follower(link)
                 .and_then(|follower| find_follower(follower.delivery.relay?))
                 .map(get_address),
@@ -250,10 +261,14 @@ impl Followers {
             longest_delay: timeouts.get_longest_delay(),
             longest_delay_age: Some(timeouts.get_longest_delay_age(now)),
             grant: progress.grant,
-            faults: progress.faults,
+            has_peer_route: progress.has_peer_route,
             node_addresses: self.list_node_addresses(own_address),
         };
         effects.send(link, PeerMessage::Heartbeat(Box::new(heartbeat)));
+        self.links
+            .iter_mut()
+            .filter(|follower| follower.link == link)
+            .for_each(|follower| follower.sent_rank = Some(rank));
     }
 
     /// Sends each follower the committed batches in memory that it lacks. It reads older ones from the bucket.
@@ -299,9 +314,7 @@ impl Followers {
     /// lag is longer than a whole takeover gives its rank to a follower that keeps up.
     fn demote_lagging_standby(&mut self, now: Instant, timeouts: &Timeouts) {
         let [standby, others @ ..] = &self.links[..] else { return };
-        let is_current = |other: &FollowerLink| {
-            !other.is_store_lost && !other.delivery.is_lagging(now) && !self.is_overdue(now, other, 1)
-        };
+        let is_current = |other| self.is_current(now, other);
         if standby.delivery.get_lag(now) >= timeouts.get_takeover_timeout() && others.iter().any(is_current) {
             tracing::info!(address = standby.address, "the standby lags, so it gets the last rank");
             self.links.rotate_left(1);

@@ -25,6 +25,10 @@ impl MemberList {
         self.node_ids.insert(link, node_id);
     }
 
+    pub fn has_follower(&self) -> bool {
+        !self.node_ids.is_empty()
+    }
+
     /// `has_link` says which links are still open.
     pub fn retain_links(&mut self, has_link: impl Fn(PeerLink) -> bool) {
         self.node_ids.retain(|link, _| has_link(*link));

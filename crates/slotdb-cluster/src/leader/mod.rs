@@ -7,7 +7,6 @@ mod epoch;
 mod fold;
 mod followers;
 mod isolation;
-mod latency_watch;
 mod link_delay;
 mod member_list;
 mod path_record;
@@ -15,7 +14,6 @@ mod relays;
 mod reservations;
 mod resume_record;
 mod scheduler_link;
-mod store_watch;
 mod takeover_listings;
 
 use std::time::Duration;
@@ -23,8 +21,7 @@ use std::time::Duration;
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::{CompressedEntries, LogCursor};
-use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::store::{PutCondition, StoreResponse};
+use slotdb_format::store::{PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::lease::{IDLE_RENEWAL_INTERVAL, Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::{Instant, Now, Timestamp};
 use slotdb_log::{EpochEvent, EpochTag, HedgeDelays, LogError, LogWriter, MAX_LINK_DELAY, WriterEvent, ZonalStatus};
@@ -39,20 +36,17 @@ use self::isolation::Isolation;
 use self::member_list::MemberList;
 use self::resume_record::ResumeRecord;
 use self::scheduler_link::SchedulerLink;
-use self::store_watch::{StoreWatch, find_read_kind};
 use super::clock::LogClock;
 use super::follower::TakeoverPlan;
 use super::replica::Replica;
 use super::{NodeConfig, OperationId, Output, PeerLink};
-use crate::election::access_watch::AccessWatch;
 use crate::election::leader_view::{LeaderHealth, LeaderView};
-use crate::election::probes::ProbeKind;
-use crate::election::store_access::{is_log_writable, is_probe_late};
+use crate::election::store_silence::StoreSilence;
 use crate::election::timeouts::Timeouts;
 use crate::node::effects::Effects;
-use crate::node::operation::{FoldTag, LeaderTag, Operation, SearchTag};
+use crate::node::operation::{LeaderTag, Operation};
 use crate::wire::requests::Member;
-use crate::wire::{AccessReport, Barrier, BarrierKeys, CreditGrant, PeerMessage, ReservationReply, StoreFaults};
+use crate::wire::{Barrier, BarrierKeys, CreditGrant, PeerMessage, ReservationReply};
 
 /// No slot starts while this much is written and not committed.
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
@@ -75,7 +69,9 @@ pub(super) struct Leader {
     member_list: MemberList,
     isolation: Isolation,
     barriers: Barriers,
-    store_watch: StoreWatch,
+    /// Of its PUTs to the regional bucket.
+    put_silence: StoreSilence,
+    pub has_peer_route: bool,
     log_time: Timestamp,
     /// The highest value that this node's estimate of log time has had while it was current and the sequencer ran.
     max_estimate: Timestamp,
@@ -105,7 +101,8 @@ impl Leader {
             credits: CreditControl::new(now, credit_limit),
             fold: FoldTask::new(config.tuning.is_fold_timely()),
             followers: Followers::new(now, config.tuning.min_direct_followers),
-            store_watch: StoreWatch::default(),
+            put_silence: StoreSilence::default(),
+            has_peer_route: true,
             member_list: MemberList::default(),
             isolation: Isolation::default(),
             barriers: Barriers::default(),
@@ -126,6 +123,10 @@ impl Leader {
 
     pub fn is_active(&self) -> bool {
         self.epoch.log.is_active()
+    }
+
+    pub fn get_start_time(&self) -> Instant {
+        self.epoch.started_at
     }
 
     pub fn is_sequencing(&self) -> bool {
@@ -159,26 +160,9 @@ impl Leader {
         self.is_active() && self.followers.is_leader_checkpointing()
     }
 
-    pub fn decline_duty(&mut self) {
-        self.followers.record_access(None, AccessReport::DutyFailed);
-    }
-
-    /// Takes the result of one of the node's own probes. A leader that cannot open checkpoints releases no memory.
-    pub fn record_access_probe(&mut self, now: Instant, kind: ProbeKind, is_success: bool) {
-        if matches!(kind, ProbeKind::FloorGet | ProbeKind::TableGet) {
-            self.store_watch.record_result(now, kind, is_success);
-        }
-    }
-
-    pub fn record_own_access(&mut self, now: Instant, is_open_blocked: bool, access_watch: &AccessWatch) {
-        self.store_watch.is_open_blocked = is_open_blocked;
-        self.store_watch.record_table_access(now, access_watch.are_tables_lost());
-        self.store_watch.is_table_probe_overdue = access_watch.is_table_probe_overdue();
-    }
-
-    /// How long the store has answered no PUT, or kept the log from advancing.
-    pub fn get_log_stall(&self, now: Instant) -> Duration {
-        self.get_store_wait(now).max(self.store_watch.get_silence(now))
+    /// The address of a standby to which this leader can hand over now.
+    pub fn find_ready_standby(&self, now: Instant) -> Option<&str> {
+        self.followers.find_ready_standby(now).filter(|_| self.is_active())
     }
 
     pub fn get_view(&self, now: Instant, timeouts: &Timeouts) -> LeaderView {
@@ -198,17 +182,13 @@ impl Leader {
         CreditGrant { limit: self.credits.get_limit(), resend_token: self.scheduler.get_resend_token() }
     }
 
-    pub fn get_store_silence(&self, now: Instant) -> Duration {
-        self.store_watch.get_silence(now)
-    }
-
-    fn get_store_wait(&self, now: Instant) -> Duration {
+    /// How long the store has kept the log from advancing.
+    pub fn get_store_wait(&self, now: Instant) -> Duration {
         self.epoch.get_stall(now)
     }
 
     fn get_health(&self, now: Instant, timeouts: &Timeouts) -> LeaderHealth {
-        let is_responsive =
-            self.is_active() && is_log_writable(self.get_store_wait(now), self.store_watch.get_silence(now), timeouts);
+        let is_responsive = self.is_active() && self.get_store_wait(now) < timeouts.get_commit_timeout();
         if is_responsive { LeaderHealth::Responsive } else { LeaderHealth::Unresponsive }
     }
 
@@ -219,9 +199,8 @@ impl Leader {
             current_at: writer.and_then(LogWriter::get_complete_at),
             stall: self.epoch.get_stall(now),
             next_slot: self.epoch.log.get_next_slot(),
-            store_silence: self.store_watch.get_silence(now),
             grant: self.get_grant(),
-            faults: StoreFaults::default(),
+            has_peer_route: self.has_peer_route,
         }
     }
 
@@ -239,10 +218,7 @@ impl Leader {
             self.followers.record_message(now, link, effects);
             return self.handle_request(now, Some(link), message);
         };
-        let mut progress = self.get_progress(now);
-        if !is_planted(PlantedBug::LeaderOmitsFailingReads) {
-            progress.faults = self.store_watch.get_faults(now, timeouts);
-        }
+        let progress = self.get_progress(now);
         self.followers.record_ping(now, link, (address, interval), position, replica.state.get_position());
         self.followers.stream_batches(replica, progress, effects);
         self.followers.send_heartbeat(now, (link, sent_at), &self.config.address, progress, timeouts, effects);
@@ -252,9 +228,10 @@ impl Leader {
         self.followers.list_node_addresses(&self.config.address)
     }
 
-    /// Returns the members if they have changed. A candidate lists none, because its followers are still connecting.
+    /// Returns the members if they have changed. A candidate lists none until it has a follower.
     pub fn poll_members(&mut self, now: Instant, effects: &mut Effects) -> Option<Vec<Member>> {
-        let ranked = self.is_active().then(|| self.followers.iter_ranked_addresses(now))?;
+        let ranked =
+            (self.is_active() || self.member_list.has_follower()).then(|| self.followers.iter_ranked_addresses(now))?;
         self.member_list.poll_change(&self.config, ranked, effects)
     }
 
@@ -349,13 +326,7 @@ impl Leader {
                 self.credits.record_sample(now, sample);
                 self.fold.record_sequenced(objects, created, position);
             }
-            Report::LoadFailed => {
-                // The table may have been collected, and only the floor names the checkpoint that replaces it.
-                for kind in [ProbeKind::TableGet, ProbeKind::FloorGet] {
-                    self.store_watch.record_result(now, kind, false);
-                }
-                replica.handle_failed_load(now, effects);
-            }
+            Report::LoadFailed => replica.handle_failed_load(now, effects),
         }
     }
 
@@ -386,21 +357,14 @@ impl Leader {
     ) -> Result<Option<WriterEvent>, LogError> {
         let now = context.now.instant;
         // A DELETE is answered like a PUT. The epoch watches its zonal buckets itself.
-        if !matches!(
-            tag,
-            LeaderTag::Fold(_)
-                | LeaderTag::ProbeKind { .. }
-                | LeaderTag::ProbeLatency { .. }
-                | LeaderTag::Epoch(EpochTag::Zonal(_))
-        ) && self.store_watch.record_response(now, &response) >= context.timeouts.get_commit_timeout()
+        if !matches!(tag, LeaderTag::Fold(_) | LeaderTag::Epoch(EpochTag::Zonal(_)))
+            && matches!(response, StoreResponse::Done | StoreResponse::ConditionFailed)
+            && self.put_silence.record_response(now, &response) >= context.timeouts.get_commit_timeout()
         {
             self.epoch.log.cancel_backoff();
         }
         match tag {
             LeaderTag::Epoch(tag) => {
-                if let Some(kind) = find_read_kind(tag) {
-                    self.store_watch.record_result(now, kind, kind.is_success(&response));
-                }
                 let event = self.epoch.handle_response(now, (tag, response), context.replica)?;
                 context.effects.counters.epoch_count += u64::from(event == Some(EpochEvent::Active));
                 if event == Some(EpochEvent::ClaimVoid) {
@@ -412,30 +376,13 @@ impl Leader {
                 }
             }
             LeaderTag::RecordResumeSlot(slot) => self.resume_record.handle_response(now, slot, &response),
-            LeaderTag::Fold(tag) => {
-                let kind = match tag {
-                    FoldTag::Delete(_) => Some(ProbeKind::InboxDelete),
-                    FoldTag::Search(SearchTag { name: Some(_), .. }) => Some(ProbeKind::InboxGet),
-                    FoldTag::Search(_) | FoldTag::List { .. } => Some(ProbeKind::InboxList),
-                    // No verdict depends on it alone.
-                    FoldTag::PathRecord { .. } => None,
-                };
-                kind.into_iter().for_each(|kind| self.store_watch.record_result(now, kind, kind.is_success(&response)));
-                self.fold.handle_response(now, tag, response, &mut self.scheduler);
-            }
-            // A late answer ends no failure. It starts none either, since a later probe may have succeeded.
-            LeaderTag::ProbeKind { sent_at, .. } if is_probe_late(now - sent_at, context.timeouts) => {}
-            LeaderTag::ProbeKind { kind, .. } => self.store_watch.record_result(now, kind, kind.is_success(&response)),
+            LeaderTag::Fold(tag) => self.fold.handle_response(now, tag, response, &mut self.scheduler),
             LeaderTag::RenewLease => {
                 let is_renewed = response == StoreResponse::Done;
                 self.is_lease_idle &= is_renewed;
                 self.renew_lease_at =
                     now + if is_renewed { RENEWAL_INTERVAL } else { context.timeouts.get_store_timeout() };
             }
-            LeaderTag::ProbeLatency { kind, round_started_at } => {
-                self.store_watch.latency.record_response(kind, round_started_at)
-            }
-            LeaderTag::ProbeStore => {}
         }
         Ok(None)
     }
@@ -476,14 +423,11 @@ impl Leader {
         }
         let delays = HedgeDelays::new(&effects.store_latency.get, &effects.store_latency.put);
         while let Some((tag, request)) = self.epoch.log.poll_request(now, &mut replica.reader.tail, delays) {
-            // A candidate may wait for its zonal scan alone. The probes then show whether it has lost the store.
-            if !matches!(tag, EpochTag::Zonal(_)) || !self.epoch.log.is_active() {
-                self.store_watch.record_request(now, &request);
+            if !matches!(tag, EpochTag::Zonal(_)) && matches!(request, StoreRequest::Put { .. }) {
+                self.put_silence.record_request(now);
             }
             effects.start_store_request(Operation::Lead(LeaderTag::Epoch(tag)), request);
         }
-        self.store_watch.is_taking_over = !self.is_active();
-        self.store_watch.run_due_work(now, (self.config.node_id, &replica.get_cursor()), timeouts, effects);
         effects.wake_at(self.epoch.get_deadline(now, replica));
         Ok(barriers.unwrap_or_default())
     }
@@ -601,7 +545,7 @@ impl Leader {
             };
             self.is_lease_idle = is_idle;
             let request = lease.to_request(PutCondition::Overwrite, Some(reading));
-            self.store_watch.record_request(now, &request);
+            self.put_silence.record_request(now);
             effects.start_store_request(Operation::Lead(LeaderTag::RenewLease), request);
         }
     }

@@ -3,14 +3,12 @@
 use std::collections::VecDeque;
 
 use slotdb_format::collections::HashMap;
-use slotdb_format::ids::{ConnectionId, NodeId};
-use slotdb_format::log::LogCursor;
+use slotdb_format::ids::ConnectionId;
 use slotdb_format::store::StoreRequest;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, NodeStatus};
 use slotdb_txn::LoadRequest;
 
-use crate::election::probes::ProbeKind;
 use crate::election::store_latency::StoreLatency;
 use crate::node::operation::Operation;
 use crate::wire::PeerMessage;
@@ -52,22 +50,6 @@ impl Effects {
         self.push(Output::Store { operation_id, request });
     }
 
-    /// Returns the number of requests.
-    pub fn start_probe(
-        &mut self,
-        kind: ProbeKind,
-        node_id: NodeId,
-        cursor: &LogCursor,
-        create_operation: impl Fn() -> Operation,
-    ) -> usize {
-        let requests = kind.create_requests(node_id, self.allocate_operation_id().0, cursor);
-        let request_count = requests.len();
-        for request in requests {
-            self.start_store_request(create_operation(), request);
-        }
-        request_count
-    }
-
     pub fn start_load(&mut self, operation: Operation, request: LoadRequest) {
         let operation_id = self.start_operation(operation);
         self.push(Output::Load { operation_id, request });
@@ -90,9 +72,7 @@ impl Effects {
 
     /// Forgets the operations of the current role, so that a later role never sees their results.
     pub fn cancel_role_operations(&mut self) {
-        self.operations.retain(|_, operation| {
-            !matches!(operation, Operation::Lease(_) | Operation::CheckStore(_) | Operation::Lead(_))
-        });
+        self.operations.retain(|_, operation| !matches!(operation, Operation::Lease(_) | Operation::Lead(_)));
     }
 
     pub fn wake_at(&mut self, deadline: Instant) {

@@ -13,7 +13,6 @@ use slotdb_txn::LoadedRecords;
 
 use super::Role;
 use crate::Node;
-use crate::election::store_access::is_probe_late;
 use crate::follower::FollowerEvent;
 use crate::ingress::write_runs::ReceivedSubmission;
 use crate::leader::LeaderContext;
@@ -114,7 +113,6 @@ impl Node {
             }
             Input::Decoded(result) => self.replica.replay.handle_decoded(result),
             Input::Checkpoint(checkpoint) => self.replica.offer_checkpoint(checkpoint),
-            Input::TaskEnded { task, is_success } => self.handle_task_result(instant, task, is_success),
             Input::Shutdown => self.stop(Ok(())),
         }
         self.answer_committed();
@@ -175,6 +173,7 @@ impl Node {
         (self.ran_at, self.due_at) = (now, self.due_at.max(now));
         if delay >= self.timeouts.get_store_timeout() {
             self.effects.store_latency.discard_requests();
+            self.own_access.resumed_at = now;
         }
         if delay >= LINK_TIMEOUT {
             self.peer_versions.restart_delay();
@@ -227,9 +226,6 @@ impl Node {
     ) -> Result<(), LogError> {
         self.effects.store_latency.record_response(now.instant, operation_id, &response);
         let Some(operation) = self.effects.finish_operation(operation_id) else { return Ok(()) };
-        if response == StoreResponse::Failed && !matches!(operation, Operation::CheckAccess { .. }) {
-            self.access_watch.request_check(Some(&operation));
-        }
         let instant = now.instant;
         if let Operation::Lease(LeaseTag::Read) | Operation::MirrorLease(LeaseTag::Read) = operation {
             self.clock.record_lease_response(&response, self.config.node_id);
@@ -248,18 +244,8 @@ impl Node {
             (Operation::Resolve(tag), _) => {
                 self.ingress.resolver.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }
-            (Operation::CheckAccess { kind, sent_at }, role) => {
-                self.access_watch.handle_response(instant, kind, sent_at, &response);
-                if let Role::Leader(leader) = role {
-                    let is_success = kind.is_success(&response) && !is_probe_late(instant - sent_at, &self.timeouts);
-                    leader.record_access_probe(instant, kind, is_success);
-                }
-            }
             (Operation::MirrorLease(tag), _) if let Some(follower) = &mut self.mirroring.follower => {
                 follower.handle_lease_response(instant, self.config.node_id, tag, response)
-            }
-            (Operation::CheckStore(tag), Role::Follower(follower)) => {
-                follower.handle_probe_response(instant, tag, &response)
             }
             (Operation::Lease(tag), Role::Follower(follower)) => {
                 follower.handle_lease_response(instant, (tag, response), &self.clock, &self.timeouts, &mut self.replica)
@@ -285,7 +271,6 @@ impl Node {
         let loaded = result.inspect_err(|error| tracing::warn!(%error, "a load failed and will be retried")).ok();
         let (replica, effects) = (&mut self.replica, &mut self.effects);
         if loaded.is_none() {
-            self.access_watch.request_check(None);
             replica.handle_failed_load(now.instant, effects);
         }
         match effects.finish_operation(operation_id) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, RequestId};
-use slotdb_format::store::{CheckpointTask, StoreRequest, StoreResponse};
+use slotdb_format::store::{StoreRequest, StoreResponse};
 use slotdb_format::time::StoreClockSample;
 use slotdb_format::wire::{ClientRequest, ClientResponse};
 use slotdb_log::LogError;
@@ -88,11 +88,6 @@ pub enum Input {
     RetryRead(Box<ReadRetry>),
     /// A published checkpoint, opened. The node ignores one that is not newer than its own.
     Checkpoint(Checkpoint),
-    /// One attempt at `task` has ended.
-    TaskEnded {
-        task: CheckpointTask,
-        is_success: bool,
-    },
     /// Hands leadership over, then emits [`Output::Stopped`].
     Shutdown,
     Mirror(Box<crate::MirrorInput>),

@@ -2,6 +2,7 @@
 
 pub(crate) mod config;
 pub(crate) mod effects;
+mod handover;
 pub(crate) mod inputs;
 pub(crate) mod io;
 mod mirroring;
@@ -26,15 +27,14 @@ use slotdb_lsm::segments::SegmentReader;
 use slotdb_txn::Checkpoint;
 
 use crate::clock::LogClock;
-use crate::election::access_watch::AccessWatch;
 use crate::election::leader_view::{LeaderHealth, LeaderView};
-use crate::election::task_failures::TaskFailures;
 use crate::election::timeouts::Timeouts;
 use crate::follower::Follower;
 use crate::ingress::Ingress;
 use crate::leader::{Leader, LeaderContext};
 use crate::node::effects::Effects;
 use crate::node::operation::Operation;
+use crate::node::own_access::OwnAccess;
 use crate::node::seal_wait::SealWait;
 use crate::node::versions::PeerVersions;
 use crate::placement::Advisor;
@@ -74,10 +74,7 @@ pub struct Node {
     peer_versions: PeerVersions,
     seal_wait: SealWait,
     mirroring: mirroring::Mirroring,
-    access_watch: AccessWatch,
-    task_failures: TaskFailures,
-    is_store_lost: bool,
-    is_abort_list_lost: bool,
+    own_access: OwnAccess,
     effects: Effects,
 }
 
@@ -107,10 +104,7 @@ impl Node {
             peer_versions: PeerVersions::default(),
             seal_wait: SealWait::default(),
             mirroring: Default::default(),
-            access_watch: AccessWatch::default(),
-            task_failures: TaskFailures::default(),
-            is_store_lost: false,
-            is_abort_list_lost: false,
+            own_access: OwnAccess::default(),
             effects: Effects::default(),
             config,
         };
@@ -216,12 +210,8 @@ impl Node {
         self.answer_committed();
         self.update_older_format();
         self.handle_reader_events(instant);
-        let checkpoint_position = self.replica.state.get_checkpoint().cursor.head.position;
         if self.replica.install_offered_checkpoint(!matches!(self.role, Role::Leader(_)), &mut self.effects) {
             self.ingress.handle_skipped_entries(instant);
-        }
-        if self.replica.state.get_checkpoint().cursor.head.position > checkpoint_position {
-            self.task_failures.record_new_checkpoint();
         }
         self.update_clock(now);
         self.update_mirroring(instant);
@@ -231,6 +221,7 @@ impl Node {
         {
             self.step_down(instant, WriterEvent::Deposed, Some(&successor_address));
         }
+        self.hand_over_if_due(instant);
         if let (Role::Follower(follower), None) = (&mut self.role, &self.mirroring.follower) {
             let barrier_wait = self.reads.get_oldest_barrier_wait(instant);
             self.seal_wait.run_due_work(instant, follower.get_leader_address().is_some(), &mut self.ingress.abort_list);
@@ -273,9 +264,6 @@ impl Node {
             Role::Follower(follower) => follower.is_checkpointer(),
             Role::Stopped => false,
         };
-        if !is_checkpointer {
-            self.task_failures.discard_duty_failures();
-        }
         let log_time = self.clock.get_time(instant);
         self.replica.log_time = if self.clock.is_provisional() { Default::default() } else { log_time };
         self.replica.run_due_work((instant, log_time), is_checkpointer, &mut self.effects);
@@ -361,7 +349,8 @@ impl Node {
         LeaderView {
             is_partitioned: view.is_partitioned || self.older_format.is_some(),
             detection_delay: self.timeouts.get_detection_delay(),
-            is_access_impaired: self.is_access_impaired() && !is_planted(PlantedBug::KeepClientsWithoutStore),
+            is_access_impaired: self.own_access.is_impaired && !is_planted(PlantedBug::KeepClientsWithoutStore),
+            is_degraded: self.own_access.is_degraded(),
             is_format_unconfirmed: self.replica.find_older_format().is_some() || is_log_unread,
             ..view
         }
@@ -403,9 +392,6 @@ impl Node {
 
     fn step_down(&mut self, now: Instant, event: WriterEvent, successor_address: Option<&str>) {
         tracing::warn!(reason = ?event, "no longer leading");
-        if let Role::Leader(leader) = &self.role {
-            self.timeouts.record_store_timeout(now, leader.get_store_silence(now));
-        }
         if event == WriterEvent::BelowFloor {
             self.effects.push(Output::ReloadCheckpoint);
         }
@@ -413,22 +399,22 @@ impl Node {
         let is_partitioned = successor_address.is_none()
             && matches!(&self.role, Role::Leader(leader) if leader.is_partitioned(now, &self.timeouts));
         let follower = Follower::new_deposed(now, &self.config, successor_address, is_partitioned);
-        self.leave_role(Role::Follower(Box::new(follower)));
+        self.leave_role(Role::Follower(Box::new(follower)), true);
     }
 
     fn stop(&mut self, result: Result<(), LogError>) {
         if let Err(LogError::Sealed(seal)) = &result {
             return self.handle_seal(seal);
         }
-        self.leave_role(Role::Stopped);
+        self.leave_role(Role::Stopped, false);
         self.effects.push(Output::Stopped(result));
     }
 
-    fn leave_role(&mut self, next_role: Role) {
+    fn leave_role(&mut self, next_role: Role, is_deposed: bool) {
         self.stop_mirror_copy();
         self.effects.cancel_role_operations();
         if let Role::Leader(leader) = std::mem::replace(&mut self.role, next_role) {
-            leader.announce_step_down(!matches!(self.role, Role::Stopped), &mut self.effects);
+            leader.announce_step_down(is_deposed, &mut self.effects);
         }
     }
 }

@@ -7,29 +7,17 @@ use slotdb_format::stored::clock_log::InvalidTimes;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_log::{EpochTag, ReaderTag};
 
-use crate::election::probes::ProbeKind;
-use crate::election::store_access::LeaderFault;
-
 pub(crate) enum Operation {
     ReadLog(ReaderTag),
     WriteInbox(InboxTag),
     ReadAbortList(AbortListTag),
     Resolve(ResolverTag),
     Retire(ResolverTag),
-    WriteReserved {
-        request_number: u64,
-    },
+    WriteReserved { request_number: u64 },
     LoadForIngress(IntentId),
     LoadWriterRecords,
     TimeLags(TimeLagsTag),
-    /// A probe of this node's own access to the store.
-    CheckAccess {
-        kind: ProbeKind,
-        sent_at: Instant,
-    },
     Lease(LeaseTag),
-    /// A probe of a follower whose leader has lost the store.
-    CheckStore(CheckTag),
     Lead(LeaderTag),
     MirrorLease(LeaseTag),
 }
@@ -37,13 +25,6 @@ pub(crate) enum Operation {
 pub(crate) enum TimeLagsTag {
     Read { sent_at: Instant },
     Write(InvalidTimes),
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct CheckTag {
-    pub fault: LeaderFault,
-    pub round_started_at: Instant,
-    pub probe_index: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -56,17 +37,7 @@ pub(crate) enum LeaseTag {
 pub(crate) enum LeaderTag {
     Epoch(EpochTag),
     Fold(FoldTag),
-    ProbeStore,
-    ProbeLatency {
-        kind: ProbeKind,
-        round_started_at: Instant,
-    },
     RecordResumeSlot(SlotNumber),
-    /// Follows a failed request of that kind.
-    ProbeKind {
-        kind: ProbeKind,
-        sent_at: Instant,
-    },
     RenewLease,
 }
 

@@ -1,76 +1,90 @@
-//! What a node does without the store: it sends its clients away, gives up its duty and rank, and bounds its memory.
+//! What a node does when its requests to the store work only through a peer, or on no route: it sends its clients
+//! away, gives up its duty, its rank and the leadership, and bounds its memory.
+
+use std::time::Duration;
 
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::store::CheckpointTask;
+use slotdb_format::store_proxy::StoreAccess;
 use slotdb_format::time::Instant;
-use slotdb_format::wire::NodeRole;
 
 use super::Role;
-use crate::election::access_watch::get_max_log_stall;
-use crate::wire::AccessReport;
 use crate::{Node, Output};
 
+/// A request is repeated through this many other nodes at most.
+const MAX_STORE_PEERS: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct OwnAccess {
+    routes: StoreAccess,
+    /// The end of this node's latest long stall, in which it could receive no answer.
+    pub resumed_at: Instant,
+    /// The last time at which its requests had been unanswered for a store timeout.
+    pub silent_at: Instant,
+    is_store_lost: bool,
+    are_tables_lost: bool,
+    /// Another node may serve this one's clients, and this one cannot.
+    pub is_impaired: bool,
+}
+
+impl OwnAccess {
+    pub fn is_degraded(&self) -> bool {
+        self.routes.is_degraded
+    }
+}
+
 impl Node {
+    /// The nodes that may forward this one's requests to the store, in order of preference: the standbys, then the
+    /// leader while it is heard. The driver passes them to its router, and that one's result to [`Self::set_store_access`].
+    pub fn iter_store_peers(&self) -> impl Iterator<Item = &str> + Clone {
+        let (is_leader_heard, is_cut_off) = match &self.role {
+            Role::Follower(follower) => (follower.get_leader_address().is_some(), follower.is_cut_off()),
+            _ => (false, false),
+        };
+        let members = if is_cut_off { &[] } else { &self.members.all[..] };
+        let followers = members.iter().skip(1).filter(|member| member.address != self.config.address);
+        let leader = members.first().filter(|leader| is_leader_heard && leader.address != self.config.address);
+        followers.take(MAX_STORE_PEERS - leader.iter().len()).chain(leader).map(|member| &*member.address)
+    }
+
+    pub fn set_store_access(&mut self, access: StoreAccess) {
+        self.own_access.routes = access;
+    }
+
     /// While this is set, the node is not ready.
     pub fn is_store_lost(&self) -> bool {
-        self.is_store_lost
+        self.own_access.is_store_lost
     }
 
     /// While this is set, the driver refuses the reads that wait for the store.
     pub fn are_tables_lost(&self) -> bool {
-        self.access_watch.are_tables_lost()
-    }
-
-    /// Also if only requests fail that few clients need. Such a node stays ready, since the fault may be every node's.
-    pub(crate) fn is_access_impaired(&self) -> bool {
-        self.is_store_lost || self.is_abort_list_lost || self.access_watch.has_lost_kind()
+        self.own_access.are_tables_lost
     }
 
     /// Whether the node has neither the store nor a leader or follower, and so cannot know if its database is sealed.
     pub fn is_isolated(&self) -> bool {
-        self.is_store_lost
-            && match &self.role {
-                Role::Leader(leader) => leader.get_follower_count() == 0,
-                _ => self.get_role().0 == NodeRole::Detached,
-            }
+        self.is_store_lost() && !self.has_live_link()
     }
 
-    /// The driver calls this while a read takes long.
-    pub fn request_access_check(&mut self) {
-        self.access_watch.request_check(None);
-    }
-
-    pub(crate) fn handle_task_result(&mut self, now: Instant, task: CheckpointTask, is_success: bool) {
-        if !is_success {
-            self.access_watch.request_check(None);
-        }
-        if self.task_failures.record_result(now, task, is_success) {
-            tracing::warn!(?task, "giving up checkpoint duty, because this task keeps failing");
-            match &mut self.role {
-                Role::Leader(leader) => leader.decline_duty(),
-                Role::Follower(follower) => follower.send_access_report(AccessReport::DutyFailed, &mut self.effects),
-                Role::Stopped => {}
-            }
+    fn has_live_link(&self) -> bool {
+        match &self.role {
+            Role::Leader(leader) => leader.get_follower_count() > 0,
+            Role::Follower(follower) => follower.get_leader_address().is_some(),
+            Role::Stopped => false,
         }
     }
 
     pub(crate) fn update_store_access(&mut self, now: Instant) {
-        let limit_bytes = self.config.tuning.max_memory_state_bytes;
-        // The driver's request for the checkpoint that releases this memory may take long to fail.
-        if self.replica.is_memory_above(limit_bytes / 2) {
-            self.access_watch.request_check(None);
-        }
-        let cursor = self.replica.get_cursor();
-        self.access_watch.run_due_work(now, (self.config.node_id, &cursor), &self.timeouts, &mut self.effects);
-        let is_full = self.replica.is_memory_above(limit_bytes);
-        let is_log_stalled = matches!(&self.role, Role::Leader(leader)
-            if leader.get_log_stall(now) >= get_max_log_stall(&self.timeouts));
-        let needs_new_checkpoint = is_full
-            || self.replica.state.get_checkpoint().reader.has_missing_table()
-            || self.replica.state.has_missing_segment();
-        let is_open_blocked = needs_new_checkpoint && self.task_failures.is_open_failing(now);
-        let is_lost = self.access_watch.is_store_lost() || is_log_stalled || is_open_blocked;
-        match (std::mem::replace(&mut self.is_store_lost, is_lost), is_lost) {
+        let OwnAccess { routes, resumed_at, .. } = self.own_access;
+        let is_too_long = |silence: Duration| silence.min(now - resumed_at) >= self.timeouts.get_silence_limit();
+        let is_log_stalled = matches!(&self.role, Role::Leader(leader) if is_too_long(leader.get_store_wait(now)));
+        let (are_reads_lost, are_tables_lost) = (is_too_long(routes.read_silence), is_too_long(routes.table_silence));
+        // Requests that fail through its peers too would fail on the node to which its clients move.
+        let is_alone = !self.has_live_link() || !routes.has_peer_route;
+        let is_lost = is_too_long(routes.silence) || is_log_stalled || (are_tables_lost && is_alone);
+        let list_silence =
+            self.ingress.resolver.measure_put_silence(now).max(self.ingress.retirements.measure_put_silence(now));
+        let is_impaired = is_lost || (is_alone && (are_reads_lost || is_too_long(list_silence)));
+        match (self.own_access.is_store_lost, is_lost) {
             (false, true) => tracing::warn!("not ready: this node cannot use the store, and sends its clients away"),
             (true, false) => {
                 tracing::info!("this node can use the store again");
@@ -78,18 +92,22 @@ impl Node {
             }
             _ => {}
         }
-        // A leader is replaced instead. A follower behind a slow checkpoint must keep applying.
-        self.replica.is_suspended = is_lost
-            && is_full
+        let access = &mut self.own_access;
+        (access.is_store_lost, access.are_tables_lost, access.is_impaired) = (is_lost, are_tables_lost, is_impaired);
+        if routes.silence >= self.timeouts.get_store_timeout() {
+            access.silent_at = now;
+        }
+        // A leader refuses writes instead. A follower behind a slow checkpoint must keep applying.
+        self.replica.is_suspended = (is_lost || are_reads_lost)
+            && self.replica.is_memory_above(self.config.tuning.max_memory_state_bytes)
             && matches!(self.role, Role::Follower(_))
             && !is_planted(PlantedBug::ApplyPastMemoryLimit);
-        let list_silence =
-            self.ingress.resolver.measure_put_silence(now).max(self.ingress.retirements.measure_put_silence(now));
-        self.is_abort_list_lost = list_silence >= get_max_log_stall(&self.timeouts);
-        let is_impaired = self.is_access_impaired();
         match &mut self.role {
-            Role::Follower(follower) => follower.report_store_loss(is_impaired, &mut self.effects),
-            Role::Leader(leader) => leader.record_own_access(now, is_open_blocked, &self.access_watch),
+            Role::Follower(follower) => {
+                follower.report_store_loss(is_impaired || routes.is_degraded, &mut self.effects);
+                follower.store_silent_at = access.silent_at;
+            }
+            Role::Leader(leader) => leader.has_peer_route = routes.has_peer_route,
             Role::Stopped => {}
         }
     }

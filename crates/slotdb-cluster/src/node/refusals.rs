@@ -23,7 +23,7 @@ impl Node {
 
     pub(crate) fn handle_seal(&mut self, seal: &DatabaseSeal) {
         tracing::warn!(position = self.get_log_head().position.0, "{seal}");
-        self.leave_role(Role::Stopped);
+        self.leave_role(Role::Stopped, false);
         self.answer_committed();
         self.ingress.refuse_pending(seal, &mut self.effects);
         self.refuse_mirror_waiters(seal);

@@ -138,7 +138,7 @@ impl Advisor {
         put_latency: Duration,
         effects: &mut Effects,
     ) -> Option<PeerMessage> {
-        let is_cut_off = view.is_partitioned || view.is_access_impaired;
+        let is_cut_off = view.is_partitioned || view.is_access_impaired || view.is_degraded;
         self.evict_if_partitioned(now, is_cut_off, view.is_access_impaired, effects);
         if view.health != LeaderHealth::Responsive || is_cut_off || !(is_current || view.is_local) {
             (self.target_count, self.shares) = (None, None);

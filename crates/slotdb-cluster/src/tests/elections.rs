@@ -6,6 +6,7 @@ use slotdb_format::codec::MAX_FORMAT_VERSION;
 use slotdb_format::ids::{ConnectionId, EpochId, NodeId, SlotNumber};
 use slotdb_format::log::{EpochHeader, LogHead, Slot};
 use slotdb_format::store::ObjectName;
+use slotdb_format::store_proxy::StoreAccess;
 use slotdb_format::stored::lease::Lease;
 use slotdb_format::wire::NodeRole;
 
@@ -305,10 +306,14 @@ fn leader_that_has_been_late_gets_more_time_until_it_is_prompt_again() {
 }
 
 #[test]
-fn standby_with_a_working_store_replaces_a_leader_that_has_lost_it() {
+fn standby_with_a_working_store_replaces_a_stalled_leader_only_if_that_has_no_peer_route() {
     let mut script = Script::new_follower(AS_STANDBY);
     lose_leader_store(&mut script);
-    script.expect_takeover(150..=250);
+    script.expect_takeover(700..=900);
+    let mut script = Script::new_follower(AS_STANDBY);
+    script.has_leader_peer_route = true;
+    lose_leader_store(&mut script);
+    script.expect_no_takeover();
 }
 
 #[test]
@@ -316,9 +321,11 @@ fn store_that_fails_for_every_node_deposes_nobody() {
     let mut script = Script::new_follower(AS_STANDBY);
     lose_leader_store(&mut script);
     script.is_store_failing = true;
+    script.node.set_store_access(StoreAccess { silence: Duration::from_secs(1), ..StoreAccess::default() });
     script.expect_no_takeover();
     script.is_store_failing = false;
-    // The leader's next probe is answered within two PUT latencies and its probe interval.
+    script.node.set_store_access(StoreAccess::default());
+    // The leader's next retry is answered within two PUT latencies and its hedge delay.
     assert_eq!(script.wait_for_takeover(200), None);
     script.leader_store_lost_at = None;
     script.expect_no_takeover();

@@ -61,6 +61,7 @@ pub struct Script {
     /// Every request of the node fails while this is set.
     pub is_store_failing: bool,
     /// Since when the store has answered no PUT of `LEADER`.
+    pub has_leader_peer_route: bool,
     pub leader_store_lost_at: Option<Instant>,
     /// As in the heartbeats of `LEADER`.
     pub leader_put_latency: Duration,
@@ -110,6 +111,7 @@ impl Script {
             hanging_name: None,
             deleted_names: Vec::new(),
             is_store_failing: false,
+            has_leader_peer_route: false,
             leader_store_lost_at: None,
             leader_put_latency: Duration::from_millis(2 * PUT_LATENCY_MS),
             is_other_voting: false,
@@ -292,7 +294,7 @@ impl Script {
             cursor: Some(create_cursor()),
             current_at: Some(ping_sent_at),
             stall,
-            store_silence: stall,
+            has_peer_route: self.has_leader_peer_route,
             rank: rank as u32,
             standby_addresses: followers.iter().take(2).map(|address| address.to_string()).collect(),
             put_latency: self.leader_put_latency,

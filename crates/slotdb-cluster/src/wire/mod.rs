@@ -174,7 +174,7 @@ pub enum AccessReport {
     /// Until `StoreRestored`, the sender gets no checkpoint duty, and a rank only after the followers with the store.
     StoreLost,
     StoreRestored,
-    /// The sender cannot write checkpoints or collect their garbage, so the duty moves on.
+    /// Only from release 0.4.0. The sender cannot write checkpoints or collect their garbage, so the duty moves on.
     DutyFailed,
 }
 
@@ -229,8 +229,6 @@ pub struct Heartbeat {
     pub standby_addresses: Vec<String>,
     pub is_checkpointer: bool,
     pub follower_count: u32,
-    /// How long the store has answered none of the leader's PUTs.
-    pub store_silence: Duration,
     /// The follower from which the receiver gets committed batches, unless the leader sends them.
     pub relay_address: Option<String>,
     /// The hedge delay of the leader's PUTs.
@@ -240,17 +238,10 @@ pub struct Heartbeat {
     /// The time since that stall. `None` from a leader of release 0.4.0.
     pub longest_delay_age: Option<Duration>,
     pub grant: CreditGrant,
-    pub faults: StoreFaults,
+    /// The leader can repeat its requests to the store through a follower.
+    pub has_peer_route: bool,
     /// The leader and its newest followers, for clients. Empty from a leader of release 0.4.0.
     pub node_addresses: Vec<String>,
-}
-
-/// The leader's failures at the store that its other fields do not show. Each names a `LeaderFault`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StoreFaults {
-    pub is_blocked: bool,
-    pub are_deletes_failing: bool,
-    pub is_slow: bool,
 }
 
 /// The keys that a barrier's uncommitted batches write. A keyspace with too many is omitted.

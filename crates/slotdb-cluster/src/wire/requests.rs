@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use slotdb_format::ids::NodeId;
+use slotdb_format::store_proxy::{ProxyRequest, ProxyResponse};
 
 /// The limit on the encoding of a request or a response.
 pub const MAX_PEER_MESSAGE_BYTES: usize = 128 << 20;
@@ -18,12 +19,14 @@ pub enum PeerRequest {
     Echo(Bytes),
     /// A flush or merge job, as `slotdb-checkpoint` encodes it.
     Job(Bytes),
+    Store(ProxyRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerResponse {
     Echo(Bytes),
     Job(Bytes),
+    Store(ProxyResponse),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -56,7 +59,7 @@ pub struct Member {
     pub node_id: NodeId,
 }
 
-/// The nodes that answer requests, according to the latest active leader that this node has heard.
+/// The nodes that answer requests, according to the latest leader that this node has heard.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Members {
     pub own_address: String,

@@ -12,13 +12,12 @@ use slotdb_format::log::{LogCursor, LogHead};
 use slotdb_format::time::Instant;
 use slotdb_txn::WriteSummary;
 
-use super::{CreditGrant, PeerMessage, StoreFaults};
+use super::{CreditGrant, PeerMessage};
 
-/// Bits of a heartbeat's `resend_token`. Release 0.4.0 always sets the first, and the others are [`StoreFaults`].
+/// Release 0.4.0 always sets this bit of a heartbeat's `resend_token`.
 const RELEASE_FLAG: u64 = 1 << 63;
-const BLOCKED_FLAG: u64 = 1 << 62;
-const DELETES_FAILING_FLAG: u64 = 1 << 61;
-const SLOW_FLAG: u64 = 1 << 59;
+/// In the bits from this one up, it also reports which of its requests to the store fail.
+const LOWEST_FLAG: u64 = 1 << 59;
 /// Release 0.4.0 adds this to the `interval` of a ping, which is otherwise whole milliseconds.
 const RELEASE_MARK_NANOS: u64 = 1;
 
@@ -111,11 +110,6 @@ pub fn decode_message(mut message: PeerMessage) -> Result<PeerMessage, OlderRele
 
 impl From<super::Heartbeat> for Heartbeat {
     fn from(heartbeat: super::Heartbeat) -> Self {
-        let StoreFaults { is_blocked, are_deletes_failing, is_slow } = heartbeat.faults;
-        let flags = RELEASE_FLAG
-            | (u64::from(is_blocked) * BLOCKED_FLAG)
-            | (u64::from(are_deletes_failing) * DELETES_FAILING_FLAG)
-            | (u64::from(is_slow) * SLOW_FLAG);
         Self {
             ping_sent_at: heartbeat.ping_sent_at,
             cursor: heartbeat.cursor,
@@ -126,11 +120,12 @@ impl From<super::Heartbeat> for Heartbeat {
             standby_addresses: heartbeat.standby_addresses,
             is_checkpointer: heartbeat.is_checkpointer,
             follower_count: heartbeat.follower_count,
-            store_silence: heartbeat.store_silence,
+            // A standby of release 0.4.0 then tests its own access once `stall` is long.
+            store_silence: Duration::ZERO,
             relay_address: heartbeat.relay_address,
             put_latency: heartbeat.put_latency,
             longest_delay: heartbeat.longest_delay,
-            grant: CreditGrant { resend_token: heartbeat.grant.resend_token | flags, ..heartbeat.grant },
+            grant: CreditGrant { resend_token: heartbeat.grant.resend_token | RELEASE_FLAG, ..heartbeat.grant },
         }
     }
 }
@@ -139,15 +134,9 @@ impl TryFrom<Heartbeat> for super::Heartbeat {
     type Error = OlderRelease;
 
     fn try_from(heartbeat: Heartbeat) -> Result<Self, OlderRelease> {
-        let has_flag = |flag: u64| heartbeat.grant.resend_token & flag != 0;
-        if !has_flag(RELEASE_FLAG) {
+        if heartbeat.grant.resend_token & RELEASE_FLAG == 0 {
             return Err(OlderRelease);
         }
-        let faults = StoreFaults {
-            is_blocked: has_flag(BLOCKED_FLAG),
-            are_deletes_failing: has_flag(DELETES_FAILING_FLAG),
-            is_slow: has_flag(SLOW_FLAG),
-        };
         Ok(Self {
             ping_sent_at: heartbeat.ping_sent_at,
             cursor: heartbeat.cursor,
@@ -158,13 +147,12 @@ impl TryFrom<Heartbeat> for super::Heartbeat {
             standby_addresses: heartbeat.standby_addresses,
             is_checkpointer: heartbeat.is_checkpointer,
             follower_count: heartbeat.follower_count,
-            store_silence: heartbeat.store_silence,
             relay_address: heartbeat.relay_address,
             put_latency: heartbeat.put_latency,
             longest_delay: heartbeat.longest_delay,
             longest_delay_age: None,
-            grant: CreditGrant { resend_token: heartbeat.grant.resend_token % SLOW_FLAG, ..heartbeat.grant },
-            faults,
+            grant: CreditGrant { resend_token: heartbeat.grant.resend_token % LOWEST_FLAG, ..heartbeat.grant },
+            has_peer_route: false,
             node_addresses: Vec::new(),
         })
     }
@@ -186,20 +174,12 @@ mod tests {
     }
 
     #[test]
-    fn each_fault_has_its_bit_in_the_resend_token() {
-        let no_faults = StoreFaults::default();
-        for (faults, flags) in [
-            (no_faults, 0),
-            (StoreFaults { is_blocked: true, ..no_faults }, 1 << 62),
-            (StoreFaults { are_deletes_failing: true, ..no_faults }, 1 << 61),
-            (StoreFaults { is_slow: true, ..no_faults }, 1 << 59),
-        ] {
-            let grant = CreditGrant { limit: 9, resend_token: 7 };
-            let message =
-                PeerMessage::Heartbeat(Box::new(crate::wire::Heartbeat { grant, faults, ..Default::default() }));
-            let bytes = create_heartbeat_bytes(1 << 63 | flags | 7);
-            assert_eq!(encode_value(&encode_message(message.clone()).unwrap()), bytes);
-            assert_eq!(decode_bytes(&bytes), Ok(message));
+    fn resend_token_has_the_release_flag_and_loses_the_flags_of_faults() {
+        let grant = CreditGrant { limit: 9, resend_token: 7 };
+        let message = PeerMessage::Heartbeat(Box::new(crate::wire::Heartbeat { grant, ..Default::default() }));
+        assert_eq!(encode_value(&encode_message(message.clone()).unwrap()), create_heartbeat_bytes(1 << 63 | 7));
+        for flags in [0, 1 << 62, 1 << 61, 1 << 59] {
+            assert_eq!(decode_bytes(&create_heartbeat_bytes(1 << 63 | flags | 7)), Ok(message.clone()));
         }
     }
 

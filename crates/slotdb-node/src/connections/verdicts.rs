@@ -44,7 +44,7 @@ async fn run_verdict_job(context: Arc<Context>, service: CheckpointService, outp
         filter.check_repeat(response, repeat).await.map_err(|error| error.to_string())
     };
     // A node that finds the store lost sends the client away, unless it has no other address.
-    let result = context.store_access.watch_read(execution).await;
+    let result = execution.await;
     let response = match result {
         Ok(response) => response,
         Err(error) => {

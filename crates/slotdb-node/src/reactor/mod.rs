@@ -127,11 +127,13 @@ impl Reactor {
     }
 
     fn advance_node(&mut self) -> Instant {
+        let access = self.context.store_proxy.routes.router.synchronize_node(self.node.iter_store_peers());
+        self.node.set_store_access(access);
         let deadline = self.node.handle_timeout(self.clock.get_now());
         if let Some(seal) = self.node.get_seal() {
             self.context.identity.seal.get_or_init(|| seal.clone());
         }
-        self.context.store_access.synchronize_node(&mut self.node);
+        self.context.store_access.synchronize_node(&self.node);
         self.context.peer_client.set_members(self.node.get_members());
         *self.context.older_format.lock() = self.node.get_older_format();
         self.context.has_rebuilding_index.store(self.node.has_rebuilding_index(), Ordering::Relaxed);

@@ -87,7 +87,7 @@ impl Channels {
                 let (is_background, started_at) = (load.is_background(), std::time::Instant::now());
                 let runtime = if is_background { &context.runtimes.read } else { &context.runtimes.client };
                 context.spawn_essential_task(runtime, "load", async move {
-                    let completion = channels.context.store_access.watch_read(load.execute()).await;
+                    let completion = load.execute().await;
                     channels.send_input(SchedulerInput::Completion(completion));
                     if !is_background {
                         channels.context.statistics.stages.load.add_duration(started_at.elapsed());

@@ -5,6 +5,7 @@ mod fairness;
 mod limits;
 mod reads;
 mod startup;
+mod store_routes;
 
 use std::time::Duration;
 

@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectMeta;
 use object_store::client::{HttpError, HttpResponse};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use slotdb_format::store::MAX_LISTED_INBOX_OBJECTS;
 
+use super::direct_store::DirectStore;
 use super::responses::find_element_text;
 use super::{Bucket, BucketError};
 
 /// The element of an object and that of its key, in a listing of S3 or Google Cloud Storage and in one of Azure.
 const OBJECT_ELEMENTS: [(&str, &str); 2] = [("Contents", "Key"), ("Blob", "Name")];
 
-/// The log client without its prefix. `PrefixStore` lists only as one stream, in which an empty page is not visible.
+/// A client without its prefix. `PrefixStore` lists only as one stream, in which an empty page is not visible.
 pub(super) struct PageSource {
     pub store: Arc<dyn PaginatedListStore>,
     pub prefix: Path,
@@ -56,22 +57,39 @@ impl Bucket {
         max_keys: Option<usize>,
     ) -> Result<Page, BucketError> {
         let directory = Path::from(directory);
-        let Some(PageSource { store, prefix }) = self.page_source.as_deref() else {
+        let Some([DirectStore { page_source, .. }, _]) = &self.direct_stores else {
             return Ok(Page { objects: self.log_store.list(Some(&directory)).try_collect().await?, next_token: None });
         };
-        let add_prefix = |path: &Path| Path::from_iter(prefix.parts().chain(path.parts())).to_string();
-        let (offset, key_prefix) = (start_after.map(add_prefix), add_prefix(&directory) + "/");
-        let options = PaginatedListOptions { offset, page_token: page_token.clone(), max_keys, ..Default::default() };
-        let page = self.limit_duration(&directory, 0, store.list_paginated(Some(&key_prefix), options)).await??;
-        let next_token = page.page_token.filter(|token| !token.is_empty());
-        if next_token.is_some() && next_token == page_token {
+        let page = match self.routed_log_store.as_ref().filter(|_| max_keys.is_none()) {
+            Some(store) => store.list_page(&directory, start_after, page_token.clone()).boxed(),
+            None => page_source.list_page(&directory, start_after, page_token.clone(), max_keys).boxed(),
+        };
+        let page = self.limit_duration(&directory, 0, page).await??;
+        if page.next_token.is_some() && page.next_token == page_token {
             return Err(BucketError::WrongAnswer("a page of a listing names itself as the next page"));
         }
+        Ok(page)
+    }
+}
+
+impl PageSource {
+    pub async fn list_page(
+        &self,
+        directory: &Path,
+        start_after: Option<&Path>,
+        page_token: Option<String>,
+        max_keys: Option<usize>,
+    ) -> object_store::Result<Page> {
+        let Self { store, prefix } = self;
+        let add_prefix = |path: &Path| Path::from_iter(prefix.parts().chain(path.parts())).to_string();
+        let (offset, key_prefix) = (start_after.map(add_prefix), add_prefix(directory) + "/");
+        let options = PaginatedListOptions { offset, page_token, max_keys, ..Default::default() };
+        let page = store.list_paginated(Some(&key_prefix), options).await?;
         let objects = page.result.objects.into_iter().filter_map(|object| {
             let location = Path::from_iter(object.location.prefix_match(prefix)?);
             Some(ObjectMeta { location, ..object })
         });
-        Ok(Page { objects: objects.collect(), next_token })
+        Ok(Page { objects: objects.collect(), next_token: page.page_token.filter(|token| !token.is_empty()) })
     }
 }
 

@@ -8,6 +8,7 @@
 mod checksum;
 pub(crate) mod counters;
 mod credentials;
+mod direct_store;
 mod environment;
 mod federation;
 mod http_client;
@@ -21,12 +22,16 @@ mod probe_paths;
 #[cfg(test)]
 mod probe_tests;
 mod providers;
+pub(crate) mod proxy;
 pub(crate) mod rate_limits;
 mod request_kind;
 #[cfg(test)]
 mod response_tests;
 mod responses;
 pub(crate) mod retry;
+#[cfg(test)]
+mod route_tests;
+mod routed_store;
 mod session;
 #[cfg(test)]
 mod settings_tests;
@@ -63,13 +68,15 @@ pub use mirror::MirrorAccess;
 pub use options::{BucketError, BucketOptions, Credentials};
 pub use providers::{parse_bucket_url, parse_endpoint};
 pub(crate) use retry::retry_request;
+pub use routed_store::StoreRoutes;
 
 use counters::RequestCounters;
+use direct_store::DirectStore;
 use environment::Environment;
-use listing::PageSource;
 use options::BucketClass;
 use providers::Stores;
 use rate_limits::RateLimits;
+use routed_store::RoutedStore;
 use slot_downloads::SlotDownloads;
 use store_clock::StoreClock;
 use transport::Connector;
@@ -84,8 +91,10 @@ pub struct Bucket {
     class: BucketClass,
     log_store: Arc<dyn ObjectStore>,
     bulk_store: Arc<dyn ObjectStore>,
-    /// `None` for the store `memory`.
-    page_source: Option<Arc<PageSource>>,
+    /// The two clients without routes, in that order. `None` for the store `memory`.
+    direct_stores: Option<[DirectStore; 2]>,
+    /// `log_store`, if the bucket has routes.
+    routed_log_store: Option<Arc<RoutedStore>>,
     /// Whether each PUT gets `Content-MD5`.
     sends_md5: Arc<AtomicBool>,
     pub(crate) counters: Arc<RequestCounters>,
@@ -104,7 +113,8 @@ impl Bucket {
     /// Opens `url` with the endpoint and credentials of this bucket, and with connections of its own.
     pub(crate) fn open_zonal(&self, url: &str) -> Result<Self, BucketError> {
         let options = BucketOptions { url: url.to_owned(), ..(*self.options).clone() };
-        Self::create(options, BucketClass::Zonal, &self.clock, &Environment::read())
+        let bucket = Self::create(options, BucketClass::Zonal, &self.clock, &Environment::read())?;
+        Ok(self.routed_log_store.iter().fold(bucket, |bucket, store| bucket.with_routes(&store.routes)))
     }
 
     fn create(
@@ -115,7 +125,7 @@ impl Bucket {
     ) -> Result<Self, BucketError> {
         let clock = clock.with_class(class);
         let connector = Connector::new(options.request_timeout, clock.clone(), environment.has_proxy());
-        let Stores { log_store, bulk_store, page_source } =
+        let Stores { log_store, bulk_store, direct_stores } =
             providers::create_stores(&options, class, &connector, environment)?;
         let Connector { counters, sends_md5, .. } = connector;
         let request_timeout = options.request_timeout;
@@ -124,7 +134,8 @@ impl Bucket {
             class,
             log_store,
             bulk_store,
-            page_source,
+            direct_stores,
+            routed_log_store: None,
             sends_md5,
             counters,
             rate_limits: Arc::default(),
@@ -139,7 +150,7 @@ impl Bucket {
     }
 
     fn is_in_memory(&self) -> bool {
-        self.page_source.is_none()
+        self.direct_stores.is_none()
     }
 
     pub(crate) fn get_request_timeout(&self) -> Duration {
@@ -162,7 +173,7 @@ impl Bucket {
         self.counters.get_counts()
     }
 
-    /// Makes one attempt, which ends within the request timeout unless it probes the tables, or the body of a slot
+    /// Makes one attempt, which ends within the request timeout unless it reads the floor or the time lags, or the body of a slot
     /// or the pages of a listing keep arriving.
     pub async fn execute(&self, request: StoreRequest) -> StoreResponse {
         let result = self.try_execute(request).await;
@@ -192,9 +203,8 @@ impl Bucket {
             StoreRequest::Get(ObjectName::Slot(slot_number)) => {
                 Ok(self.get_slot(slot_number).await?.map_or(StoreResponse::NotFound, StoreResponse::Found))
             }
-            // A node judges its access to checkpoints by the first two, and reads of the past wait for the third. So
-            // they have only the transport's longer timeout, like the reads of checkpoints.
-            StoreRequest::Get(name @ (ObjectName::TableProbe | ObjectName::Floor | ObjectName::TimeLags)) => {
+            // Takeovers and reads of the past wait for these, so they have only the transport's longer timeout.
+            StoreRequest::Get(name @ (ObjectName::Floor | ObjectName::TimeLags)) => {
                 match self.log_store.get(&to_path(name)).await {
                     Ok(response) => {
                         Ok(StoreResponse::Found(to_stored_object(response.meta.clone(), response.bytes().await?)))
@@ -297,7 +307,7 @@ impl Bucket {
         byte_count: u64,
         request: impl Future<Output = T>,
     ) -> Result<T, BucketError> {
-        let timeout = self.request_timeout + Duration::from_secs_f64(byte_count as f64 / MIN_TRANSFER_BYTES_PER_SECOND);
+        let timeout = add_transfer_time(self.request_timeout, byte_count);
         tokio::time::timeout(timeout, request).await.map_err(|_| BucketError::Timeout { path: path.clone(), timeout })
     }
 }
@@ -306,6 +316,10 @@ impl std::fmt::Debug for Bucket {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.debug_tuple("Bucket").field(&self.get_url()).finish()
     }
+}
+
+fn add_transfer_time(timeout: Duration, byte_count: u64) -> Duration {
+    timeout + Duration::from_secs_f64(byte_count as f64 / MIN_TRANSFER_BYTES_PER_SECOND)
 }
 
 fn to_path(name: ObjectName) -> Path {

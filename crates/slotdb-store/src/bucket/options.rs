@@ -136,7 +136,7 @@ impl BucketError {
 
     /// Whether the store asks for fewer requests.
     pub(crate) fn is_throttled(&self) -> bool {
-        matches!(self, Self::Store(error) if matches!(super::retry::find_status(error), Some(429 | 503)))
+        matches!(self, Self::Store(error) if super::direct_store::is_throttled(error))
     }
 
     /// For a write, whether the store may be one that accepts one write a second to a key.

@@ -17,6 +17,7 @@ use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use url::Url;
 
 use super::credentials::refresh_in_background;
+use super::direct_store::DirectStore;
 use super::environment::Environment;
 use super::federation::read_federation_file;
 use super::http_client::{is_loopback_host, parse_flag};
@@ -37,17 +38,16 @@ pub(super) struct Stores {
     pub log_store: Arc<dyn ObjectStore>,
     /// For large transfers.
     pub bulk_store: Arc<dyn ObjectStore>,
-    pub page_source: Option<Arc<PageSource>>,
+    pub direct_stores: Option<[DirectStore; 2]>,
 }
 
 impl Stores {
-    fn new<T: ObjectStore + PaginatedListStore>([log_client, bulk_client]: [T; 2], prefix: &Path) -> Self {
-        let log_client = Arc::new(log_client);
-        Self {
-            log_store: Arc::new(PrefixStore::new(log_client.clone() as Arc<dyn ObjectStore>, prefix.clone())),
-            bulk_store: Arc::new(PrefixStore::new(bulk_client, prefix.clone())),
-            page_source: Some(Arc::new(PageSource { store: log_client, prefix: prefix.clone() })),
-        }
+    fn new<T: ObjectStore + PaginatedListStore>(clients: [T; 2], prefix: &Path) -> Self {
+        let stores = clients.map(Arc::new).map(|client| DirectStore {
+            store: Arc::new(PrefixStore::new(client.clone() as Arc<dyn ObjectStore>, prefix.clone())),
+            page_source: Arc::new(PageSource { store: client, prefix: prefix.clone() }),
+        });
+        Self { log_store: stores[0].store.clone(), bulk_store: stores[1].store.clone(), direct_stores: Some(stores) }
     }
 }
 
@@ -59,7 +59,7 @@ pub(super) fn create_stores(
 ) -> Result<Stores, BucketError> {
     if options.url == "memory" {
         let store = Arc::new(InMemory::new());
-        return Ok(Stores { log_store: store.clone(), bulk_store: store, page_source: None });
+        return Ok(Stores { log_store: store.clone(), bulk_store: store, direct_stores: None });
     }
     let BucketUrl { scheme, bucket_name, prefix } = parse_bucket_url(&options.url)?;
     connector.sends_md5.store(scheme != "s3", Ordering::Relaxed);

@@ -99,9 +99,12 @@ pub(crate) async fn attempt_put(
 ) -> Result<(), BucketError> {
     let is_create = condition == PutCondition::CreateOnly;
     let Err(error) = store.put_opts(path, payload, to_put_mode(condition).into()).await else { return Ok(()) };
-    // Status 409 means "send it again" on S3, and "the object exists" on Azure.
-    let is_conflict = find_status(&error) == Some(409) && !(is_create && store.head(path).await.is_ok());
-    Err(if is_conflict { error.into() } else { to_put_error(path, error) })
+    Err(if is_put_conflict(store, path, is_create, &error).await { error.into() } else { to_put_error(path, error) })
+}
+
+/// Status 409 means "send it again" on S3, and "the object exists" on Azure.
+pub(super) async fn is_put_conflict(store: &dyn ObjectStore, path: &Path, is_create: bool, error: &Error) -> bool {
+    find_status(error) == Some(409) && !(is_create && store.head(path).await.is_ok())
 }
 
 pub(super) fn is_transient(error: &Error) -> bool {

@@ -35,7 +35,7 @@ impl StoreClock {
     }
 
     /// A zonal bucket has another clock, so it counts only while the regional one is silent.
-    fn record_sample(&self, sample: StoreClockSample) {
+    pub fn record_sample(&self, sample: StoreClockSample) {
         let mut latest = self.latest.lock();
         let is_preferred = |(previous, was_zonal): (StoreClockSample, bool)| {
             self.is_zonal && !was_zonal && sample.answered_at - previous.answered_at < STORE_RESOLUTION

@@ -30,7 +30,7 @@ use super::success::ExpectedResponse;
 /// The progress of an upload is not visible, so its timeout grows with its size at this rate.
 const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 5e5;
 /// In multiples of the timeout of a log request.
-const STALL_TIMEOUT_FACTOR: u32 = 10;
+pub(super) const STALL_TIMEOUT_FACTOR: u32 = 10;
 
 #[derive(Clone, Debug)]
 pub(super) struct Connector {

@@ -15,7 +15,7 @@ use slotdb_format::model::{
     Consistency, Insert, KeyRange, Mutation, MutationKind, Operation, Query, QueryResult, TableOptions, Transaction,
     Value,
 };
-use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_format::store::PutCondition;
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_history::{History, HistorySize, read_slot_step};
@@ -393,7 +393,7 @@ async fn an_outage_at_the_start_of_the_history_keeps_no_checkpoint_due() {
 #[tokio::test]
 async fn probes_that_the_store_has_kept_are_collected() {
     let mut database = TestDatabase::create().await;
-    let paths = [ObjectName::Probe(NodeId(1), 2).to_string(), "log/probe-1/database".to_owned()];
+    let paths = [format!("log/probe-{}-2", NodeId(1)), "log/probe-1/database".to_owned()];
     for path in &paths {
         database.client.put_object(path, Default::default(), PutCondition::Overwrite).await.unwrap();
     }
@@ -485,42 +485,6 @@ async fn a_later_purge_replaces_one_that_needs_a_damaged_object() {
     let position = database.cursor.head.position;
     run_purge(&mut database, position, usize::MAX).await;
     database.assert_recoverable().await;
-}
-
-/// Every node would find the same damage, so it must not move checkpoint duty.
-#[tokio::test]
-async fn a_damaged_table_is_no_failure_of_the_checkpointer() {
-    let mut database = create_database(3).await;
-    database.flip_bit(&list_paths(&database.store, "tables").await[0], 20).await;
-    let (client, mut error_count) = (database.client.clone(), 0);
-    for _ in 0..12 {
-        database.write_batches(3).await;
-        let record = database.publish_through(&client).await.unwrap().unwrap().record;
-        error_count += usize::from(database.checkpointer.start_background_work(&client, &record).await.is_err());
-        assert_eq!(database.checkpointer.take_background_result(), None);
-        database.checkpointer.engine.wait_for_compactions().await;
-    }
-    assert!(error_count > 1, "error_count is {error_count}");
-}
-
-/// A node has a new checkpointer when the duty returns. Only a reported success resets its doubled failure timeout.
-#[tokio::test]
-#[should_panic(expected = "no success was reported")]
-async fn known_issue_purge_of_a_new_checkpointer_does_not_reset_the_timeout_of_compactions() {
-    let mut database = create_database(8).await;
-    restart_checkpointer(&mut database);
-    let (position, mut has_success) = (database.cursor.head.position, false);
-    database.commit_operation(Operation::Purge { position: Some(position) }).await;
-    for round in 0.. {
-        assert!(round < 200, "the purge has not finished");
-        database.run_rounds(1).await;
-        has_success |= database.checkpointer.take_background_result() == Some(true);
-        if read_record(&database).await.history.purge.finished_position == position {
-            break;
-        }
-        database.checkpointer.wait_for_base().await;
-    }
-    assert!(has_success, "no success was reported");
 }
 
 #[tokio::test]

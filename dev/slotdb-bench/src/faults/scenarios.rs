@@ -195,7 +195,8 @@ impl FaultInjector<'_> {
         let holds = self.recent_holds.collect_holds(self.clock.now() - self.schedule.load_start);
         let emulator = &self.cluster.emulator;
         let block_reads = Fault::new(FaultKind::Hang).with_operation(Operation::Get);
-        self.add_faults([leader], &[self.select_slot_writes(FaultKind::LostReply), block_reads]).await?;
+        // The leader would otherwise read them through a follower.
+        self.add_faults(&self.cluster.nodes, &[self.select_slot_writes(FaultKind::LostReply), block_reads]).await?;
         // The emulator counts a lost reply as an error once it has applied the PUT.
         let count_lost_replies = async || {
             let (counters, directory) = (emulator.get_counters().await?, format!("{BUCKET_PREFIX}/{LOG_DIRECTORY}"));

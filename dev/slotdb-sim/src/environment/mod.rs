@@ -10,6 +10,7 @@ mod queue;
 mod random;
 mod request_faults;
 mod store;
+mod subset_fault;
 mod zones;
 
 use std::time::Duration;
@@ -20,9 +21,10 @@ pub use mirror::{join_mirror_path, split_mirror_path};
 pub use network::{Host, Network, Packet, SocketId};
 pub use queue::EventQueue;
 pub use random::Random;
-pub use request_faults::{RequestFailure, RequestFault, RequestFaults};
+pub use request_faults::{REQUEST_TIMEOUTS, RequestFailure, RequestFault, RequestFaults};
 use slotdb_format::time::Instant;
 pub use store::{RetryPolicy, Store, StoreCall, StoreCallId, StoreFaults};
+pub use subset_fault::{SubsetEffect, SubsetFault};
 pub use zones::{Outage, ZONAL_BUCKET_IDS, ZONES_DIRECTORY, Zones, join_zone_path, split_zone_path};
 
 #[derive(Debug)]

@@ -56,6 +56,8 @@ pub struct Network {
     /// Pairs of sender and receiver.
     blocked_paths: BTreeSet<(Host, Host)>,
     path_delays: BTreeMap<(Host, Host), Duration>,
+    /// The result that the requests of a node to other nodes get instead of their own. `Ok` is only for store requests.
+    pub forced_results: BTreeMap<Host, PeerResult>,
     /// The nodes whose latest process stands for release 0.4.0.
     pub outdated_hosts: BTreeSet<Host>,
 }
@@ -126,5 +128,6 @@ impl Network {
 
     pub fn unblock_paths(&mut self) {
         self.blocked_paths.clear();
+        self.forced_results.clear();
     }
 }

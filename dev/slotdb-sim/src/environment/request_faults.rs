@@ -8,7 +8,12 @@ use slotdb_format::log::{FENCE_OBJECT, Slot};
 use slotdb_format::store::LOG_DIRECTORY;
 use slotdb_format::time::Instant;
 
-use super::{Command, CommandResult, Event, EventQueue, Random, RetryPolicy, Store, StoreCallId};
+use super::{
+    Command, CommandResult, Event, EventQueue, Random, RetryPolicy, Store, StoreCallId, SubsetEffect, SubsetFault,
+};
+
+/// Those of the real driver, for a request of the log protocol and for any other.
+pub const REQUEST_TIMEOUTS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(30)];
 
 /// What the product can observe of a failed request. The tests of the store's client map every HTTP status to one of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +59,7 @@ pub struct RequestFaults {
     pub node_faults: Vec<(usize, &'static str)>,
     /// The delay of a node's requests with that [`describe_request`], and the percentage of them that it applies to.
     pub node_delays: BTreeMap<(usize, &'static str), (Duration, u8)>,
+    pub subset_faults: Vec<SubsetFault>,
     replaced_results: Vec<(StoreCallId, CommandResult)>,
     /// Each is sent with the first command at or after its time.
     late_commands: Vec<(Instant, StoreCallId, Command)>,
@@ -107,11 +113,21 @@ impl RequestFaults {
         for (_, call_id, command) in self.late_commands.extract_if(.., |(time, ..)| *time <= now) {
             store.send_command(call_id, (command, RetryPolicy::SingleAttempt), queue, random);
         }
-        if let Some(delay) = self.draw_delay(call_id.node_index, &command, random) {
-            return store.delay_command(call_id, command, delay, queue);
-        }
-        let Some(failure) = self.draw_failure(call_id.node_index, &command, random) else {
-            return store.send_command(call_id, (command, retry_policy), queue, random);
+        let subset_fault = self.subset_faults.iter().find(|fault| {
+            fault.selects_command(call_id.node_index, &command, &store.bucket) && random.draw_bool(fault.probability)
+        });
+        let effect = (subset_fault.map(|fault| fault.effect))
+            .or_else(|| self.draw_delay(call_id.node_index, &command, random).map(SubsetEffect::Delay))
+            .or_else(|| self.draw_failure(call_id.node_index, &command, random).map(SubsetEffect::Failure));
+        let failure = match effect {
+            None => return store.send_command(call_id, (command, retry_policy), queue, random),
+            Some(SubsetEffect::Delay(delay)) => return store.delay_command(call_id, command, delay, queue),
+            Some(SubsetEffect::Stall) => {
+                let timeout = REQUEST_TIMEOUTS[usize::from(retry_policy == RetryPolicy::Backoff)];
+                return queue
+                    .schedule_after(timeout, Event::CompleteCommand { call_id, result: CommandResult::Failed });
+            }
+            Some(SubsetEffect::Failure(failure)) => failure,
         };
         let result = match failure {
             RequestFailure::Rejection | RequestFailure::RejectedRetry => CommandResult::ConditionFailed,

@@ -67,6 +67,9 @@ pub struct ClientProcess {
     open_watches: BTreeSet<RequestId>,
     views: BTreeMap<RequestId, View>,
     progress: WatchProgress,
+    /// Of each pending request that does not wait for a change.
+    start_times: BTreeMap<RequestId, Instant>,
+    slowest_request: (Duration, String),
     /// Steps with their start times.
     scheduled_steps: Vec<(Instant, Step)>,
     next_operation_time: Instant,
@@ -95,6 +98,8 @@ impl ClientProcess {
             open_watches: BTreeSet::new(),
             views: BTreeMap::new(),
             progress: WatchProgress::default(),
+            start_times: BTreeMap::new(),
+            slowest_request: Default::default(),
             scheduled_steps: Vec::new(),
             next_operation_time: Instant(0),
         }
@@ -123,6 +128,20 @@ impl ClientProcess {
         let mut steps =
             self.pending.values().map(|(step, _)| step).chain(self.scheduled_steps.iter().map(|(_, step)| step));
         steps.next().map(|step| &step.request)
+    }
+
+    /// See [`crate::simulation::Simulation::take_slowest_request`].
+    pub fn take_slowest_request(&mut self, now: Instant) -> (Duration, String) {
+        Vec::from_iter(self.start_times.keys().copied()).into_iter().for_each(|id| self.record_duration(id, now));
+        std::mem::take(&mut self.slowest_request)
+    }
+
+    fn record_duration(&mut self, request_id: RequestId, now: Instant) {
+        if let Some((started_at, (step, _))) = self.start_times.get(&request_id).zip(self.pending.get(&request_id))
+            && now - *started_at > self.slowest_request.0
+        {
+            self.slowest_request = (now - *started_at, format!("{:.300}", format!("{:?}", step.request)));
+        }
     }
 
     /// How many times the unfinished requests fill `max_in_flight_requests`, beyond the ones that may be in flight.
@@ -205,6 +224,9 @@ impl ClientProcess {
             }
             (request, _) => unreachable!("the workload does not start {request:?}"),
         };
+        if !matches!(step.request, Request::Read { query: Query::Changes { .. }, .. }) {
+            self.start_times.insert(started.request_id, context.environment.get_time());
+        }
         self.pending.insert(started.request_id, (step, expectation));
         Ok(())
     }
@@ -281,6 +303,8 @@ impl ClientProcess {
                     let response = self.create_empty_page(request_id, position);
                     result = Ok(Reply::Read { response, unfolded: Vec::new() });
                 }
+                self.record_duration(request_id, context.environment.get_time());
+                self.start_times.remove(&request_id);
                 let Some((step, expectation)) = self.pending.remove(&request_id) else {
                     fail!(ExactlyOnce, "request {request_id} completed twice, now with {result:?}");
                 };

@@ -7,6 +7,7 @@ mod node;
 mod peer_requests;
 mod scheduler;
 mod storage;
+mod store_routes;
 mod tasks;
 mod trigger;
 mod view;

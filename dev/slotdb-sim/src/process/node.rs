@@ -1,13 +1,13 @@
 //! One machine and the node process on it, which can be paused, killed and restarted.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::channel::oneshot;
 use slotdb_checkpoint::Retention;
 use slotdb_cluster::wire::requests::PeerError;
 use slotdb_cluster::wire::v4;
-use slotdb_cluster::{CloseCause, Input, Node, NodeConfig, NodeTuning, OperationId, Output, PeerLink, ReadOutcome};
+use slotdb_cluster::{CloseCause, Input, Node, NodeConfig, NodeTuning, Output, PeerLink, ReadOutcome};
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::get_format_version;
 use slotdb_format::ids::{ConnectionId, NodeId};
@@ -15,22 +15,22 @@ use slotdb_format::legacy::clock::LegacyClock;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, StoreRequest};
 use slotdb_format::stored::lease::decode_renewed_at;
-use slotdb_format::time::{Instant, StoreClockSample};
+use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::{ClientResponse, NodeRole, NodeStatus};
 use slotdb_log::ZonalPolicy;
+use slotdb_routes::RouteCounts;
 
 use super::peer_requests::PeerExchanges;
 use super::scheduler::SchedulerThread;
 use super::tasks::{TaskResult, Tasks};
 use super::watch_hub::{WatchOutput, WatchThread};
 use super::{CommandKind, Context, EngineSettings, Interruption};
-use crate::environment::{
-    Clock, Command, CommandResult, Host, Packet, Random, RetryPolicy, SocketId, StoreCallId, Timer,
-};
+use crate::environment::{Clock, CommandResult, Host, Packet, Random, SocketId, StoreCallId, Timer};
 use crate::oracle::{CheckResult, fail, require};
 
 /// The unfinished pass of a candidate that has stepped down, the reader's next pass, and as many fences and void slots.
 const MAX_HELD_SLOTS: usize = 3 * 512;
+const MAX_WORK_DELAY: Duration = Duration::from_micros(300);
 
 #[derive(Clone, Debug)]
 pub struct NodeSettings {
@@ -63,9 +63,8 @@ struct Process {
     next_poll_time: Instant,
     endpoints: BTreeMap<SocketId, Endpoint>,
     exchanges: PeerExchanges,
-    /// Each with the time at which its command was sent, on the machine's clock.
-    waiters: BTreeMap<u64, (Waiter, Instant)>,
-    unsent_commands: VecDeque<(Command, Waiter)>,
+    /// By call number.
+    waiters: BTreeMap<u64, oneshot::Sender<(CommandResult, Option<Timestamp>)>>,
     /// Results that arrived during a pause.
     unread_results: Vec<(u64, CommandResult)>,
     scheduler: Option<SchedulerThread>,
@@ -81,11 +80,6 @@ struct Process {
 enum Endpoint {
     Client(ConnectionId),
     Peer(PeerLink),
-}
-
-enum Waiter {
-    Node(OperationId),
-    Task(oneshot::Sender<CommandResult>),
 }
 
 impl Machine {
@@ -104,10 +98,8 @@ impl Machine {
         Some(self.process.as_ref()?.node.as_ref()?.get_status(self.clock.read(true_time)))
     }
 
-    pub fn request_access_check(&mut self) {
-        if let Some(node) = self.process.as_mut().and_then(|process| process.node.as_mut()) {
-            node.request_access_check();
-        }
+    pub fn get_route_counts(&self) -> Option<RouteCounts> {
+        Some(self.process.as_ref()?.tasks.store_routes.get_counts())
     }
 
     pub fn get_role(&self, true_time: Instant) -> Option<NodeRole> {
@@ -243,27 +235,13 @@ impl Machine {
             return self.kill_process(Duration::from_millis(200), true, context);
         }
         let date = context.environment.store.response_dates.remove(&(self.index, call_number));
-        let Some((waiter, sent_at)) = process.waiters.remove(&call_number) else { return };
+        let Some(sender) = process.waiters.remove(&call_number) else { return };
         // A failure may be a timeout, which has no `Date`.
-        if let (Some(store_time), Some(node), false) =
-            (date, &mut process.node, matches!(result, CommandResult::Failed))
-        {
-            let now = self.clock.read(context.environment.get_time());
-            node.handle_input(
-                now,
-                Input::StoreClock(StoreClockSample { sent_at, answered_at: now.instant, store_time }),
-            );
-        }
-        match waiter {
-            Waiter::Node(operation_id) => {
-                self.handle_input(Input::Store { operation_id, response: result.into() }, context)
-            }
-            Waiter::Task(sender) => {
-                // The task may have been cancelled.
-                sender.send(result).ok();
-                self.schedule_work(context);
-            }
-        }
+        let date = date.filter(|_| !matches!(result, CommandResult::Failed));
+        // The attempt may have been cancelled.
+        _ = sender.send((result, date));
+        self.schedule_work(context);
+        self.run_requests(context);
     }
 
     /// The command ends with the machine's process.
@@ -290,7 +268,8 @@ impl Machine {
 
     /// The delay lets several inputs precede one call of `handle_timeout`, as in the real driver.
     fn schedule_work(&mut self, context: &mut Context) {
-        let delay = Duration::from_micros(context.environment.random.draw_integer(0..=300));
+        let delay =
+            Duration::from_micros(context.environment.random.draw_integer(0..=MAX_WORK_DELAY.as_micros() as u64));
         self.timer.set_deadline(context.environment.get_time() + delay, &mut context.environment);
     }
 
@@ -340,6 +319,7 @@ impl Machine {
                 reports.into_iter().for_each(|report| node.handle_input(now, report));
                 deadline = deadline.min(self.clock.to_true_time(step_at.min(now.instant + Duration::from_secs(1))));
             }
+            process.tasks.store_routes.synchronize_node(node);
             deadline = deadline.min(self.clock.to_true_time(node.handle_timeout(now)));
             *process.tasks.peer_client.members.lock() = node.get_members().clone();
             match process.serves_mirror {
@@ -404,10 +384,6 @@ impl Machine {
                     Input::ClientClosed(connection_id)
                 }
                 TaskResult::Read(ReadOutcome::Retry(retry)) => Input::RetryRead(retry),
-                TaskResult::Input(input @ Input::TaskEnded { .. }) => {
-                    process.node.iter_mut().zip([input]).for_each(|(node, input)| node.handle_input(now, input));
-                    continue;
-                }
                 TaskResult::Input(input) => input,
                 TaskResult::PeerResponse(socket_id, response) => {
                     let result = response.ok_or(PeerError::Unreachable);
@@ -454,39 +430,52 @@ impl Machine {
             }
         }
         deadline = process.scheduler.iter().map(SchedulerThread::get_next_arrival).fold(deadline, Instant::min);
-        if let Some(due_at) = process.tasks.bucket.find_next_timer() {
-            deadline = deadline.min(self.clock.to_true_time(due_at.min(now.instant + Duration::from_secs(1))));
+        for (command, sender) in process.tasks.bucket.take_commands() {
+            process.tasks.store_routes.start_task_request(command, sender);
         }
         super::jobs::take_job_counts(&process.tasks.job_counters, &mut context.oracle.statistics);
-        process.exchanges.send_requests(self.index, &process.tasks.peer_client, &mut context.environment);
-        let commands = process.tasks.bucket.take_commands();
-        process.unsent_commands.extend(commands.into_iter().map(|(command, sender)| (command, Waiter::Task(sender))));
         self.timer.set_deadline(deadline, &mut context.environment);
-        self.send_commands(context);
+        self.run_requests(context);
         Ok(())
+    }
+
+    /// Gives the node the results of its requests to the store, and sends the attempts that are due.
+    fn run_requests(&mut self, context: &mut Context) {
+        let Some(process) = &mut self.process else { return };
+        let (environment, tasks) = (&mut context.environment, &mut process.tasks);
+        let now = self.clock.read(environment.get_time());
+        tasks.bucket.advance_clock(now.instant);
+        let (inputs, has_task_result) = tasks.store_routes.poll_inputs();
+        if !inputs.is_empty() || has_task_result {
+            self.timer.set_deadline(environment.get_time() + MAX_WORK_DELAY, environment);
+        }
+        if let Some(node) = &mut process.node {
+            inputs.into_iter().for_each(|input| node.handle_input(now, input));
+        }
+        if let Some(due_at) = tasks.bucket.find_next_timer() {
+            self.timer
+                .set_deadline(self.clock.to_true_time(due_at.min(now.instant + Duration::from_secs(1))), environment);
+        }
+        process.exchanges.send_requests(self.index, &tasks.peer_client, environment);
+        self.send_commands(context);
     }
 
     fn send_commands(&mut self, context: &mut Context) {
         while let Some(process) = &mut self.process
-            && let Some((command, waiter)) = process.unsent_commands.pop_front()
+            && let Some(attempt) = process.tasks.store_routes.take_attempt()
         {
-            let command = if process.serves_mirror { command.redirect_to_mirror() } else { command };
-            let kind = if context.triggers.is_empty() || command.is_for_mirror() {
-                None
-            } else {
-                CommandKind::classify_command(&command)
-            };
+            let is_watched = !context.triggers.is_empty() && !process.serves_mirror && !attempt.command.is_for_mirror();
+            let kind = if is_watched { CommandKind::classify_command(&attempt.command) } else { None };
             let trigger = context.triggers.extract_if(.., |trigger| Some(trigger.kind) == kind).next();
             if let Some(trigger) = trigger.filter(|trigger| trigger.interruption == Interruption::PauseBefore) {
-                process.unsent_commands.push_front((command, waiter));
+                process.tasks.store_routes.return_attempt(attempt);
                 return self.pause_process(trigger.duration, context);
             }
             self.call_count += 1;
-            let is_retried = matches!(waiter, Waiter::Task(_)) && command.get_zonal_bucket_id().is_none();
-            let retry_policy = if is_retried { RetryPolicy::Backoff } else { RetryPolicy::SingleAttempt };
-            process.waiters.insert(self.call_count, (waiter, self.clock.read(context.environment.get_time()).instant));
+            process.waiters.insert(self.call_count, attempt.sender);
             let call_id = StoreCallId { node_index: self.index, number: self.call_count };
-            context.environment.send_command(call_id, command, retry_policy);
+            let command = if process.serves_mirror { attempt.command.redirect_to_mirror() } else { attempt.command };
+            context.environment.send_command(call_id, command, attempt.retry_policy);
             match trigger {
                 Some(trigger) if trigger.interruption == Interruption::Kill => {
                     return self.kill_process(trigger.duration, true, context);
@@ -507,7 +496,6 @@ impl Process {
             endpoints: BTreeMap::new(),
             exchanges: PeerExchanges::default(),
             waiters: BTreeMap::new(),
-            unsent_commands: VecDeque::new(),
             unread_results: Vec::new(),
             scheduler: None,
             mirror_tasks: super::mirror::MirrorTasks::new(settings.tuning.backlog_bytes),
@@ -546,7 +534,7 @@ impl Process {
                     StoreRequest::Get(ObjectName::Zonal { .. }) => statistics.zonal_read_count += 1,
                     _ => {}
                 }
-                self.unsent_commands.push_back((request.into(), Waiter::Node(operation_id)))
+                self.tasks.store_routes.start_node_request(operation_id, request.into())
             }
             Output::Load { operation_id, request } => self.tasks.start_task(async move {
                 TaskResult::Input(Input::Loaded { operation_id, result: request.execute().await })

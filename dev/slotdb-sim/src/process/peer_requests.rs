@@ -50,7 +50,11 @@ impl PeerExchanges {
         }
         for (destination, request, sender) in client.requests.lock().drain(..) {
             let socket_id = environment.network.create_connection(Host::Node(node_index), Host::Node(destination));
-            environment.send_packet(socket_id, Packet::PeerRequest(Box::new(request)));
+            let forced_result = environment.network.forced_results.get(&Host::Node(node_index)).cloned();
+            match forced_result.filter(|result| result.is_err() || matches!(request, PeerRequest::Store(_))) {
+                Some(result) => environment.send_packet(socket_id.get_remote(), Packet::PeerResponse(Box::new(result))),
+                None => environment.send_packet(socket_id, Packet::PeerRequest(Box::new(request))),
+            }
             self.outbound.insert(socket_id, sender);
         }
     }

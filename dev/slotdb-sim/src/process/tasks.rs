@@ -20,7 +20,6 @@ use slotdb_cluster::wire::requests::{PeerRequest, PeerResponse};
 use slotdb_cluster::{Input, ReadOutcome, VerdictJob};
 use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::model::ReadRequest;
-use slotdb_format::store::CheckpointTask;
 use slotdb_format::wire::{ClientResponse, Refusal};
 use slotdb_history::{History, HistoryBucket};
 use slotdb_lsm::LoadError;
@@ -32,6 +31,7 @@ use slotdb_txn::keyspace::{IDEMPOTENCY_KEYS, WRITERS};
 use super::jobs::SimulatedJobNetwork;
 use super::peer_requests::QueueingPeerClient;
 use super::storage::{BucketClient, EngineSettings, TaskQueue, ZoneClient};
+use super::store_routes::StoreRoutes;
 use crate::environment::{SocketId, ZONAL_BUCKET_IDS};
 use crate::oracle::{CheckResult, fail};
 use crate::workload::has_padding;
@@ -59,25 +59,11 @@ enum Completion {
     ZoneCollected(usize, Box<ZonalCollector>, Result<(), StorageError>),
 }
 
-impl Completion {
-    fn to_task_input(&self) -> Option<Input> {
-        let (task, is_success) = match self {
-            Self::Opened(result) => (CheckpointTask::Open, result.is_ok()),
-            Self::Written(_, result, _) => (CheckpointTask::Write, result.is_ok()),
-            Self::Collected(_, result) => (CheckpointTask::Collect, result.is_ok()),
-            Self::ZoneCollected(index, _, result) => {
-                (CheckpointTask::CollectZone(ZONAL_BUCKET_IDS[*index]), result.is_ok())
-            }
-            Self::Result(_) | Self::Published(_) => return None,
-        };
-        Some(Input::TaskEnded { task, is_success })
-    }
-}
-
 pub struct Tasks {
     pool: LocalPool,
     completions: Rc<RefCell<VecDeque<Completion>>>,
     pub bucket: BucketClient,
+    pub store_routes: StoreRoutes,
     pub peer_client: Arc<QueueingPeerClient>,
     pub cache: Arc<TableCache>,
     history: Rc<History<BucketClient>>,
@@ -120,6 +106,7 @@ impl Tasks {
         Self {
             pool: LocalPool::new(),
             completions: Rc::default(),
+            store_routes: StoreRoutes::new(bucket.clone(), peer_client.clone()),
             peer_client,
             job_worker,
             job_counters,
@@ -150,6 +137,9 @@ impl Tasks {
             PeerRequest::Job(job) => {
                 let worker = self.job_worker.clone();
                 async move { PeerResponse::Job(worker.handle_request(job).await) }.boxed_local()
+            }
+            PeerRequest::Store(request) => {
+                self.store_routes.execute_for_peer(request).map(PeerResponse::Store).boxed_local()
             }
         }
     }
@@ -223,9 +213,6 @@ impl Tasks {
                 continue;
             }
             let Some(completion) = self.completions.borrow_mut().pop_front() else { return Ok(None) };
-            if let Some(input) = completion.to_task_input() {
-                self.completions.borrow_mut().push_back(Completion::Result(TaskResult::Input(input)));
-            }
             match self.handle_completion(completion) {
                 Ok(Some(result)) => return Ok(Some(result)),
                 // A task that garbage collection has overtaken finds its objects missing.
@@ -243,11 +230,7 @@ impl Tasks {
                 self.is_opening = false;
                 Ok(Some(TaskResult::Input(result?)))
             }
-            Completion::Written(mut checkpointer, result, background_result) => {
-                if let Some(is_success) = checkpointer.take_background_result() {
-                    let input = Input::TaskEnded { task: CheckpointTask::Compact, is_success };
-                    self.completions.borrow_mut().push_back(Completion::Result(TaskResult::Input(input)));
-                }
+            Completion::Written(checkpointer, result, background_result) => {
                 self.checkpointer = Some(checkpointer);
                 let Some(publication) = result? else {
                     self.open_checkpoint();

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use slotdb_client::Request;
+use slotdb_cluster::wire::requests::{PeerError, PeerResponse};
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::log::ZonalBucketId;
 use slotdb_format::model::Operation;
+use slotdb_format::store_proxy::{ProxyResponse, ProxyResult};
 use slotdb_format::wire::NodeRole;
 use slotdb_format::writer_day::WriterDay;
 use slotdb_log::ZonalPolicy;
@@ -59,6 +61,10 @@ pub enum NodeFault {
     DelayPathTo(usize, Duration),
     /// Closes each of its connections, dropping the packets in flight.
     ResetConnections,
+    /// Until [`Fault::HealNetwork`], the node cannot open connections for requests, although its links work.
+    RefuseRequests,
+    /// Until [`Fault::HealNetwork`], the requests that it sends to the store through other nodes fail there.
+    FailForwarding,
     DisconnectStore,
     LosePutReplies,
     /// PUTs time out without effect, while reads work.
@@ -300,6 +306,7 @@ impl Simulation {
             Fault::ReconnectStore => {
                 self.context.environment.request_faults.node_faults.clear();
                 self.context.environment.request_faults.node_delays.clear();
+                self.set_subset_faults(Vec::new());
                 let store = &mut self.context.environment.store;
                 store.disconnected_nodes.clear();
                 store.reply_losing_nodes.clear();
@@ -360,6 +367,18 @@ impl Simulation {
                     };
                     [socket_id, socket_id.get_remote()].into_iter().for_each(close);
                 }
+            }
+            NodeFault::RefuseRequests => {
+                _ = context
+                    .environment
+                    .network
+                    .forced_results
+                    .insert(Host::Node(node_index), Err(PeerError::Unreachable))
+            }
+            NodeFault::FailForwarding => {
+                let result = ProxyResult::Failed { message: String::new(), is_throttled: false };
+                let response = PeerResponse::Store(ProxyResponse { result, store_time: None });
+                context.environment.network.forced_results.insert(Host::Node(node_index), Ok(response));
             }
             NodeFault::DisconnectStore => _ = context.environment.store.disconnected_nodes.insert(node_index),
             NodeFault::DisconnectBucket(bucket_id) => {

@@ -23,11 +23,12 @@ use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::encode_value;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::NodeRole;
+use slotdb_routes::RouteCounts;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::environment::{
     Bucket, Environment, Event, EventQueue, Host, Network, Packet, Random, RequestFault, RequestFaults, SocketId,
-    Store, StoreFaults,
+    Store, StoreFaults, SubsetFault,
 };
 use crate::oracle::{CheckResult, Oracle, Statistics, fail, require};
 use crate::process::{ClientProcess, ClientSettings, Context, Machine};
@@ -249,6 +250,29 @@ impl Simulation {
         self.context.environment.request_faults.fault = fault;
     }
 
+    /// They last until [`Fault::ReconnectStore`].
+    pub fn set_subset_faults(&mut self, faults: Vec<SubsetFault>) {
+        self.context.environment.request_faults.subset_faults = faults;
+    }
+
+    /// The longest duration of a client's request since the last call, and that request. Unfinished ones count too.
+    pub fn take_slowest_request(&mut self) -> (Duration, String) {
+        let now = self.get_time();
+        self.clients.iter_mut().map(|client| client.take_slowest_request(now)).max().unwrap_or_default()
+    }
+
+    /// The sums for the running processes.
+    pub fn get_route_counts(&self) -> RouteCounts {
+        self.machines.iter().filter_map(Machine::get_route_counts).fold(RouteCounts::default(), |sum, counts| {
+            RouteCounts {
+                request_count: sum.request_count + counts.request_count,
+                repeat_count: sum.repeat_count + counts.repeat_count,
+                won_repeat_count: sum.won_repeat_count + counts.won_repeat_count,
+                peer_attempt_count: sum.peer_attempt_count + counts.peer_attempt_count,
+            }
+        })
+    }
+
     pub fn get_request_faults(&self) -> &RequestFaults {
         &self.context.environment.request_faults
     }
@@ -269,11 +293,6 @@ impl Simulation {
 
     pub fn get_statistics(&self) -> Statistics {
         Statistics { simulated_ms: self.get_time().0 / 1000, ..self.context.oracle.statistics }
-    }
-
-    /// The real driver does this while a read takes long.
-    pub fn request_access_check(&mut self, node_index: usize) {
-        self.machines[node_index].request_access_check();
     }
 
     /// The nodes that consider themselves to have `role`.

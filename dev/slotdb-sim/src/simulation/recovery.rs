@@ -8,8 +8,6 @@ use slotdb_format::model::Route;
 use slotdb_format::store::INBOX_DIRECTORY;
 use slotdb_format::time::Instant;
 
-use slotdb_cluster::NodeTuning;
-
 use super::{Fault, NodeFault, Simulation, Target};
 use crate::environment::{NetworkFaults, StoreFaults};
 use crate::oracle::{CheckResult, fail, require};
@@ -20,8 +18,6 @@ use crate::workload::{
 
 /// How long a healthy cluster may take for one phase of the checks.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
-/// The documented 20 s after which a failing checkpointer gives up, as measured by the slowest simulated clock.
-const CHECKPOINTER_TIMEOUT: Duration = Duration::from_secs(23);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A resolve takes a PUT of the abort list, a listing and a commit, each of which may wait for the previous one.
 const PUTS_PER_ROUND: u32 = 4;
@@ -125,7 +121,7 @@ impl Simulation {
         let limits_bytes: Vec<_> = self.scenario.nodes.iter().map(|node| node.tuning.max_memory_state_bytes).collect();
         let mut growing_indexes: Vec<_> =
             (0..limits_bytes.len()).filter(|index| limits_bytes[*index] < FILLING_ROW_BYTES).collect();
-        let deadline = self.get_time() + self.get_progress_timeout();
+        let deadline = self.get_time() + PROGRESS_TIMEOUT;
         while !growing_indexes.is_empty() || self.get_time() < min_end {
             require!(
                 growing_indexes.is_empty() || self.get_time() < deadline,
@@ -169,6 +165,13 @@ impl Simulation {
         self.wait_for_clients(|index, _| index >= first_client_index)
     }
 
+    /// How long a new client of the node waits for the verdict of a write.
+    pub fn measure_write(&mut self, node_index: usize) -> CheckResult<Duration> {
+        let (started_at, order_id) = (self.get_time(), -1 - self.clients.len() as i64);
+        self.run_scripts([node_index], |_| vec![create_order(order_id, 0, Route::Log)])?;
+        Ok(self.get_time() - started_at)
+    }
+
     pub(super) fn wait_for_checkpoint(&mut self, expected: Position) -> CheckResult {
         self.wait_until(|simulation| {
             let position = simulation.context.oracle.get_checkpoint_position();
@@ -186,28 +189,19 @@ impl Simulation {
         })
     }
 
-    fn get_progress_timeout(&self) -> Duration {
-        // A node whose memory is full waits for checkpoint duty to pass each node that can read the store but not write.
-        let failing_count = self.context.environment.request_faults.node_faults.len() as u32;
-        let default_limit = NodeTuning::default().max_memory_state_bytes;
-        let can_fill_memory = self.scenario.nodes.iter().any(|node| node.tuning.max_memory_state_bytes < default_limit);
-        let rotation_count = if can_fill_memory { failing_count } else { 0 };
-        PROGRESS_TIMEOUT + CHECKPOINTER_TIMEOUT * rotation_count
-    }
-
     /// Runs until `find_wait_reason` returns `None`. A client does not even send the requests beyond its limit in flight,
     /// so each round of that queue that it finishes extends the timeout. A client that finishes none gains nothing.
     pub(super) fn wait_until(
         &mut self,
         find_wait_reason: impl Fn(&Self) -> CheckResult<Option<String>>,
     ) -> CheckResult {
-        let (started_at, base_timeout) = (self.get_time(), self.get_progress_timeout());
+        let started_at = self.get_time();
         let round_duration = Duration::from_millis(self.scenario.put_latency_ms) * PUTS_PER_ROUND;
         let round_counts: Vec<_> = self.clients.iter().map(ClientProcess::count_queued_rounds).collect();
         while let Some(wait_reason) = find_wait_reason(self)? {
             let clients = self.clients.iter().zip(&round_counts);
             let finished_counts = clients.map(|(client, count)| count.saturating_sub(client.count_queued_rounds()));
-            let timeout = base_timeout + round_duration * finished_counts.max().unwrap_or(0) as u32;
+            let timeout = PROGRESS_TIMEOUT + round_duration * finished_counts.max().unwrap_or(0) as u32;
             if self.get_time() - started_at >= timeout {
                 fail!(Progress, "after {timeout:?} without new faults, {wait_reason}");
             }

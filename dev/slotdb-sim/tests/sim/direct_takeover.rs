@@ -6,7 +6,6 @@ use slotdb_client::Request;
 use slotdb_format::ids::IntentId;
 use slotdb_format::model::{MutationKind, Route};
 use slotdb_format::time::Instant;
-use slotdb_format::wire::NodeRole;
 use slotdb_sim::environment::{RequestFailure, RequestFault, get_true_timestamp};
 use slotdb_sim::oracle::CheckResult;
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
@@ -33,8 +32,7 @@ fn store_insert_and_kill_nodes(
     downtime: Duration,
 ) -> CheckResult<(IntentId, Instant)> {
     let (started_at, insert_count) = (simulation.get_time(), simulation.get_statistics().direct_insert_count);
-    let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
-    simulation.inject_fault(Fault::Node(Target::Node(leader_index), NodeFault::FailRequests("PUT log")));
+    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("PUT log")));
     start_request(simulation, follower_index, create_order(1, 0, Route::Direct));
     run_until(simulation, |simulation| simulation.get_statistics().direct_insert_count > insert_count)?;
     assert!(simulation.get_statistics().direct_insert_count > insert_count, "the insert was not acknowledged");
@@ -74,21 +72,20 @@ fn failover_without_listings_commits_ordinary_writes_once_the_stored_inserts_are
     }
 }
 
-/// The leader has logged every insert, but dies before it closes `direct-path`.
+/// The leader has logged every insert, but dies before it closes `direct-path`. Only a listing can show that.
 #[test]
-#[should_panic(expected = "the ordinary write is not committed")]
-fn known_issue_failover_without_listings_stalls_ordinary_writes_while_the_direct_path_is_open() {
-    let (mut simulation, leader_index, follower_index) = start_cluster(0).unwrap();
-    simulation.run_scripts([follower_index], |_| vec![create_order(0, 0, Route::Direct)]).unwrap();
-    simulation.run_for(SECOND / 4).unwrap();
-    assert!(simulation.get_statistics().direct_insert_count > 0);
-    assert!(simulation.get_oracle().list_open_inserts().is_empty());
-    fail_listings(&mut simulation);
-    kill_node(&mut simulation, leader_index, 60 * SECOND);
-    let committed_count = simulation.get_statistics().committed_count;
-    start_request(&mut simulation, follower_index, create_hold(1));
-    simulation.run_for(8 * SECOND).unwrap();
-    assert!(simulation.get_statistics().committed_count > committed_count, "the ordinary write is not committed");
+fn failover_while_the_direct_path_is_open_commits_ordinary_writes_if_any_node_can_list() {
+    for (seed, offset) in (0..5).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let (mut simulation, leader_index, follower_index) = start_cluster(seed).unwrap();
+        let orders: Vec<_> = (0..3).map(|key| create_order(key, 0, Route::Direct)).collect();
+        simulation.run_scripts([follower_index], |_| orders.clone()).unwrap();
+        simulation.run_for(SECOND / 4).unwrap();
+        assert!(simulation.get_statistics().direct_insert_count > 0, "seed {seed}");
+        simulation
+            .inject_fault(Fault::Node(Target::Node((leader_index + offset) % 3), NodeFault::FailRequests("LIST")));
+        kill_node(&mut simulation, leader_index, 60 * SECOND);
+        assert!(simulation.measure_write(follower_index).unwrap() < SECOND, "seed {seed}");
+    }
 }
 
 /// The first successor dies too, before it has searched the inbox.

@@ -156,7 +156,9 @@ fn start_partitioned_successor(seed: u64) -> (Simulation, usize) {
     simulation.add_client(ClientSettings::new_pinned(leader_index), Workload::new_scripted(orders.collect()));
     simulation.inject_fault(Fault::Node(Target::Node(successor_index), PARTITION));
     simulation.run_for(3 * SECOND).unwrap();
-    simulation.inject_fault(Fault::Node(Target::Node(leader_index), NodeFault::FailRequests("GET")));
+    for fault in [NodeFault::FailRequests("GET"), NodeFault::FailForwarding] {
+        simulation.inject_fault(Fault::Node(Target::Node(leader_index), fault));
+    }
     for node_index in [leader_index, standby_index] {
         simulation.inject_fault(Fault::Node(Target::Node(node_index), NodeFault::FailRequests("PUT")));
     }
@@ -232,47 +234,66 @@ fn follower_that_reaches_no_relay_writes_to_an_idle_leader() {
     }
 }
 
+/// The longest time for which a client of each node waits in the 2 s after `fault` has struck the leader.
+fn measure_store_fault(seed: u64, fault: NodeFault) -> Duration {
+    let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, 3));
+    simulation.inject_fault(Fault::Node(Target::Leaders, fault));
+    simulation.take_slowest_request();
+    simulation.run_for(2 * SECOND).unwrap();
+    simulation.take_slowest_request().0
+}
+
 #[test]
-fn leader_that_loses_only_the_store_is_replaced_within_half_a_second() {
-    for seed in 0..20 {
-        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
-        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::DisconnectStore));
-        let duration = wait_for_successor(&mut simulation, leader_index, 2);
-        assert!(duration <= SECOND / 2, "seed {seed} took {duration:?}");
-    }
+fn leader_that_loses_only_the_store_commits_within_half_a_second() {
+    check_seeds(
+        0..20,
+        |seed| measure_store_fault(seed, NodeFault::DisconnectStore),
+        |duration| *duration <= SECOND / 2,
+    );
+}
+
+#[test]
+fn leader_whose_put_replies_are_lost_commits_within_a_second() {
+    check_seeds(0..40, |seed| measure_store_fault(seed, NodeFault::LosePutReplies), |duration| *duration <= SECOND);
 }
 
 /// Its only PUTs are those of the lease.
 #[test]
-fn idle_leader_whose_puts_are_lost_is_replaced_before_the_next_write() {
-    let measure_failover = |seed| {
+fn idle_leader_whose_puts_are_lost_commits_the_next_write_within_a_second() {
+    let measure_write = |seed| {
         let mut simulation = Simulation::new(Scenario::new_healthy(seed, 3));
         simulation.run_scripts(0..1, |_| create_schema()).unwrap();
         simulation.run_for(10 * SECOND).unwrap();
-        let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
         simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::LosePuts));
+        simulation.run_for(IDLE_RENEWAL_INTERVAL * (seed as u32 % 4)).unwrap();
+        simulation.measure_write(0).unwrap()
+    };
+    check_seeds(0..10, measure_write, |duration| *duration < SECOND);
+}
+
+/// A leader of release 0.4.0 cannot send requests through a follower either.
+#[test]
+fn leader_without_the_store_that_cannot_connect_to_its_followers_is_replaced_within_two_seconds() {
+    let measure_failover = |seed| {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
+        let store_faults = [NodeFault::DisconnectStore, NodeFault::LosePuts];
+        for fault in [NodeFault::RefuseRequests, store_faults[seed as usize % 2]] {
+            simulation.inject_fault(Fault::Node(Target::Leaders, fault));
+        }
         wait_for_successor(&mut simulation, leader_index, 1)
     };
-    check_seeds(0..10, measure_failover, |duration| *duration < IDLE_RENEWAL_INTERVAL + SECOND);
+    check_seeds(0..20, measure_failover, |duration| *duration <= 2 * SECOND);
 }
 
 #[test]
-fn leader_whose_put_replies_are_lost_is_replaced_without_waiting_for_the_lease() {
-    for seed in 0..40 {
-        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
-        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::LosePutReplies));
-        let duration = wait_for_successor(&mut simulation, leader_index, 1);
-        assert!(duration <= 2 * SECOND, "seed {seed} took {duration:?}");
-    }
-}
-
-#[test]
-fn node_whose_put_replies_are_lost_does_not_keep_the_lease_from_the_others() {
-    for seed in 0..40 {
+fn node_whose_put_replies_are_lost_does_not_keep_a_new_cluster_from_committing() {
+    let measure_start = |seed| {
         let mut simulation = Simulation::new(Scenario::new_healthy(seed, 2));
         simulation.inject_fault(Fault::Node(Target::Node(0), NodeFault::LosePutReplies));
-        wait_for_successor(&mut simulation, 0, 0);
-    }
+        simulation.run_scripts(1..2, |_| vec![create_schema().remove(0)]).unwrap();
+        Duration::from_micros(simulation.get_time().0)
+    };
+    check_seeds(0..40, measure_start, |duration| *duration < 10 * SECOND);
 }
 
 #[test]

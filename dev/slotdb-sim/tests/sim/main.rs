@@ -36,6 +36,7 @@ mod segment_model;
 mod slow_leaders;
 mod slow_nodes;
 mod slow_takeovers;
+mod store_routes;
 mod takeover;
 #[cfg(debug_assertions)]
 mod upgrades;

@@ -38,9 +38,8 @@ fn clients_leave_a_node_without_the_store_in_every_role() {
         let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(1, 2));
         let faulty_index = (leader_index + offset) % 2;
         simulation.inject_fault(Fault::Node(Target::Node(faulty_index), NodeFault::DisconnectStore));
-        if is_partitioned {
-            simulation.inject_fault(Fault::Node(Target::Node(faulty_index), PARTITION));
-        }
+        let peer_fault = if is_partitioned { PARTITION } else { NodeFault::RefuseRequests };
+        simulation.inject_fault(Fault::Node(Target::Node(faulty_index), peer_fault));
         simulation.run_for(8 * SECOND).unwrap();
         add_writers(&mut simulation, &[0, 1], 8);
         simulation.run_for(SECOND / 4).unwrap();
@@ -50,12 +49,26 @@ fn clients_leave_a_node_without_the_store_in_every_role() {
     }
 }
 
+#[test]
+fn clients_are_served_by_a_node_that_reaches_the_store_through_a_peer_and_then_leave_it() {
+    let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(1, 2));
+    simulation.inject_fault(Fault::Node(Target::Followers, NodeFault::DisconnectStore));
+    add_writers(&mut simulation, &[0, 1], 8);
+    simulation.take_slowest_request();
+    simulation.run_for(30 * SECOND).unwrap();
+    assert!(simulation.take_slowest_request().0 < SECOND / 2);
+    let hosts: Vec<_> = (3..11).map(|client_index| simulation.get_client_node(client_index)).collect();
+    assert_eq!(hosts, [Some(Host::Node(leader_index)); 8]);
+}
+
 /// Both addresses advise `Leave`, and only one can serve a new writer.
 #[test]
 fn clients_leave_a_node_without_the_store_for_one_without_peers() {
     let (mut simulation, leader_index) = start_checkpointing_cluster(1, usize::MAX);
     let [faulty_index, partitioned_index] = [1, 2].map(|offset| (leader_index + offset) % 3);
-    simulation.inject_fault(Fault::Node(Target::Node(faulty_index), NodeFault::DisconnectStore));
+    for fault in [NodeFault::DisconnectStore, NodeFault::RefuseRequests] {
+        simulation.inject_fault(Fault::Node(Target::Node(faulty_index), fault));
+    }
     simulation.inject_fault(Fault::Node(Target::Node(partitioned_index), PARTITION));
     simulation.run_for(8 * SECOND).unwrap();
     add_writers(&mut simulation, &[faulty_index, partitioned_index], 8);
@@ -72,7 +85,9 @@ fn follower_without_the_store_bounds_its_memory_and_catches_up_afterwards() {
         let (mut simulation, leader_index) = start_checkpointing_cluster(1, LIMIT_BYTES as usize);
         let faulty_index = (leader_index + offset) % 3;
         add_writers(&mut simulation, &[leader_index], 16);
-        simulation.inject_fault(Fault::Node(Target::Node(faulty_index), fault));
+        for fault in [fault, NodeFault::RefuseRequests] {
+            simulation.inject_fault(Fault::Node(Target::Node(faulty_index), fault));
+        }
         simulation.run_for(30 * SECOND).unwrap();
         let [faulty, leader] = [faulty_index, leader_index].map(|index| simulation.get_node_status(index).unwrap());
         assert!((LIMIT_BYTES..LIMIT_BYTES * 5 / 4).contains(&faulty.memory_state_bytes), "{fault:?}: {faulty:?}");
@@ -88,7 +103,9 @@ fn follower_without_the_store_gives_up_its_rank() {
     for offset in [1, 2] {
         let (mut simulation, leader_index) = start_checkpointing_cluster(1, usize::MAX);
         let faulty_index = (leader_index + offset) % 3;
-        simulation.inject_fault(Fault::Node(Target::Node(faulty_index), NodeFault::DisconnectStore));
+        for fault in [NodeFault::DisconnectStore, NodeFault::RefuseRequests] {
+            simulation.inject_fault(Fault::Node(Target::Node(faulty_index), fault));
+        }
         simulation.run_for(8 * SECOND).unwrap();
         let kill = NodeFault::Kill { downtime: 60 * SECOND, closes_sockets: true };
         simulation.inject_fault(Fault::Node(Target::Leaders, kill));
@@ -98,9 +115,8 @@ fn follower_without_the_store_gives_up_its_rank() {
     }
 }
 
-/// Both followers fail, so the duty must pass each of them.
 #[test]
-fn checkpoint_duty_leaves_followers_that_cannot_write_or_delete() {
+fn checkpoints_continue_beside_followers_that_cannot_write_or_delete() {
     for kind in ["PUT", "LIST"] {
         let (mut simulation, leader_index) = start_checkpointing_cluster(1, usize::MAX);
         add_writers(&mut simulation, &[leader_index], 1);
@@ -109,7 +125,7 @@ fn checkpoint_duty_leaves_followers_that_cannot_write_or_delete() {
             simulation.inject_fault(Fault::Node(target, NodeFault::FailRequests(kind)));
         }
         simulation.run_for(50 * SECOND).unwrap();
-        // Only the leader's checkpoints can be published now.
+        // Only the leader can store a checkpoint now.
         for offset in [1, 2] {
             let target = Target::Node((leader_index + offset) % 3);
             simulation.inject_fault(Fault::Node(target, NodeFault::FailRequests("PUT")));
@@ -160,7 +176,7 @@ fn assert_slot_collected(simulation: &mut Simulation, directory: &str, duration_
 }
 
 #[test]
-fn checkpoint_duty_leaves_followers_that_cannot_reach_a_zonal_bucket() {
+fn slots_are_collected_beside_followers_that_cannot_reach_a_zonal_bucket() {
     let (mut simulation, _) = start_collecting_cluster(true);
     inject_follower_fault(&mut simulation, NodeFault::DisconnectBucket(Some(ZONAL_BUCKET_IDS[0])));
     assert_slot_collected(&mut simulation, &join_zone_path(ZONAL_BUCKET_IDS[0], ZONAL_DIRECTORY), 120);
@@ -168,7 +184,7 @@ fn checkpoint_duty_leaves_followers_that_cannot_reach_a_zonal_bucket() {
 
 /// Without a deletion, only the base of the purge fails.
 #[test]
-fn checkpoint_duty_leaves_followers_whose_compactions_fail() {
+fn purge_finishes_beside_followers_whose_large_uploads_fail() {
     for has_deletion in [false, true] {
         let (mut simulation, _) = start_collecting_cluster(false);
         inject_follower_fault(&mut simulation, NodeFault::FailRequests("PUT large tables"));
@@ -204,7 +220,7 @@ fn task_that_fails_on_every_node_affects_no_leader_client_or_regional_collection
     }
 }
 
-/// Each move of the duty cancels the compaction, which takes longer than the first timeouts.
+/// The compaction takes longer than the timeout of an attempt through a peer.
 #[test]
 fn slow_compaction_finishes_while_a_zonal_bucket_fails_for_every_node() {
     let (mut simulation, _) = start_collecting_cluster(true);

@@ -1,17 +1,19 @@
-//! One kind of request fails for good. A leader is replaced if that is its own fault, and only then.
+//! One kind of request fails for good. Writes go on if that is one node's fault, and nobody is deposed otherwise.
 
 use std::time::Duration;
 
-use slotdb_format::model::{MutationKind, Route};
+use slotdb_client::Request;
+use slotdb_format::model::{Consistency, KeyRange, MutationKind, Route};
 use slotdb_format::wire::NodeRole;
 use slotdb_sim::environment::{RequestFailure, RequestFault, StoreFaults};
 use slotdb_sim::process::ClientSettings;
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
 use slotdb_sim::workload::{
-    SEATS, Workload, create_mutation, create_order, create_padded_seat, create_schema, create_transaction, create_value,
+    SEATS, Workload, create_mutation, create_order, create_padded_seat, create_read, create_scan, create_schema,
+    create_transaction, create_value,
 };
 
-use crate::failover::{SECOND, start_cluster, wait_for_successor};
+use crate::failover::{SECOND, start_cluster};
 use crate::seed_runner::check_seeds;
 use crate::zonal::create_policy;
 
@@ -36,48 +38,60 @@ fn start_loaded_cluster(seed: u64, error_probability: f64) -> (Simulation, usize
     (simulation, leader_index)
 }
 
+fn create_deletion() -> Request {
+    create_transaction(Vec::new(), vec![create_mutation(SEATS, (9, 0), MutationKind::Delete)])
+}
+
 /// Makes the leader need `kind`: a follower without peers writes through the inbox, and a deletion loads a row.
 fn use_request_kind(simulation: &mut Simulation, leader_index: usize, kind: &str) {
     let [healthy_index, isolated_index] = [1, 2].map(|offset| (leader_index + offset) % 3);
     let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
     let fault = if kind.ends_with("inbox") { partition } else { KILL };
     simulation.inject_fault(Fault::Node(Target::Node(isolated_index), fault));
-    let deletion = create_transaction(Vec::new(), vec![create_mutation(SEATS, (9, 0), MutationKind::Delete)]);
-    simulation.add_client(ClientSettings::new_pinned(healthy_index), Workload::new_scripted(vec![deletion]));
+    simulation.add_client(ClientSettings::new_pinned(healthy_index), Workload::new_scripted(vec![create_deletion()]));
+}
+
+/// Runs for 12 s, and asserts that a write through the inbox or with a stored row then needs under 3 s.
+fn assert_kind_served(simulation: &mut Simulation, leader_index: usize, kind: &'static str) {
+    simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::FailRequests(kind)));
+    use_request_kind(simulation, leader_index, kind);
+    simulation.run_for(12 * SECOND).unwrap();
+    let node_index = (leader_index + if kind.ends_with("inbox") { 2 } else { 1 }) % 3;
+    let duration = measure_deletion(simulation, node_index, 1);
+    assert!(duration < 3 * SECOND, "{kind} took {duration:?}");
+    assert_eq!(simulation.get_statistics().epoch_count, 1, "{kind}");
+}
+
+/// The verdict needs the stored row of `seat`.
+fn measure_deletion(simulation: &mut Simulation, node_index: usize, seat: i64) -> Duration {
+    let start = simulation.get_time();
+    let deletion = create_transaction(Vec::new(), vec![create_mutation(SEATS, (9, seat), MutationKind::Delete)]);
+    simulation.run_scripts([node_index], |_| vec![deletion.clone()]).unwrap();
+    simulation.get_time() - start
 }
 
 #[test]
-fn leader_for_which_one_kind_of_request_fails_is_replaced_once() {
+fn leader_for_which_one_kind_of_request_fails_serves_the_writes_that_need_it() {
     for (kind, seed) in LEADER_KINDS.into_iter().flat_map(|kind| (0..SEED_COUNT).map(move |seed| (kind, seed))) {
         let (mut simulation, leader_index) = start_loaded_cluster(seed, [0.0, 0.1][seed as usize % 2]);
-        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::FailRequests(kind)));
-        use_request_kind(&mut simulation, leader_index, kind);
-        simulation.run_for(12 * SECOND).unwrap();
-        let healthy_index = (leader_index + 1) % 3;
-        let result = (simulation.list_nodes(NodeRole::Leader), simulation.get_statistics().epoch_count);
-        assert_eq!(result, (vec![healthy_index], 2), "{kind}, seed {seed}");
-        simulation.run_scripts([healthy_index], |_| vec![create_order(1, 0, Route::Log)]).unwrap();
+        assert_kind_served(&mut simulation, leader_index, kind);
     }
 }
 
 #[test]
-fn leader_for_which_one_kind_of_request_fails_is_replaced_while_deletes_fail_for_every_node() {
+fn leader_for_which_one_kind_of_request_fails_serves_writes_while_deletes_fail_for_every_node() {
     for (seed, kind) in (0..).zip(["LIST inbox", "GET inbox", "GET tables"]) {
         let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
         simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("DELETE inbox")));
         simulation.run_scripts([leader_index], |_| vec![create_order(1, 0, Route::Direct)]).unwrap();
         simulation.run_for(3 * SECOND).unwrap();
-        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::FailRequests(kind)));
-        use_request_kind(&mut simulation, leader_index, kind);
-        simulation.run_for(12 * SECOND).unwrap();
-        let result = (simulation.list_nodes(NodeRole::Leader), simulation.get_statistics().epoch_count);
-        assert_eq!(result, (vec![(leader_index + 1) % 3], 2), "{kind}");
+        assert_kind_served(&mut simulation, leader_index, kind);
     }
 }
 
 /// No write needs a stored row, but only a new checkpoint releases the leader's memory.
 #[test]
-fn leader_that_cannot_open_checkpoints_is_replaced_and_bounds_its_memory() {
+fn leader_that_cannot_read_checkpoints_itself_releases_its_memory() {
     const LIMIT_BYTES: u64 = 1 << 20;
     for kind in ["GET floor", "GET checkpoints"] {
         let mut scenario = Scenario::new_healthy(1, 2);
@@ -91,15 +105,14 @@ fn leader_that_cannot_open_checkpoints_is_replaced_and_bounds_its_memory() {
             simulation.run_for(SECOND).unwrap();
         }
         let status = simulation.get_node_status(leader_index).unwrap();
-        assert_eq!((status.role, simulation.get_statistics().epoch_count), (NodeRole::Follower, 2), "{kind}");
-        assert!((LIMIT_BYTES..LIMIT_BYTES * 5 / 4).contains(&status.memory_state_bytes), "{kind}: {status:?}");
+        assert!(status.memory_state_bytes < LIMIT_BYTES / 4, "{kind}: {status:?}");
     }
 }
 
 /// The candidate's last PUTs were slow, and it stores nothing that could lower its estimate.
 #[test]
-fn candidate_whose_reads_fail_after_a_slow_period_is_replaced_among_sporadic_errors() {
-    let is_replaced = |seed| {
+fn candidate_whose_reads_fail_after_a_slow_period_takes_over_among_sporadic_errors() {
+    let measure_write = |seed| {
         let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
         simulation.set_put_latency(1000);
         simulation.inject_fault(Fault::Node(Target::Leaders, KILL));
@@ -109,24 +122,23 @@ fn candidate_whose_reads_fail_after_a_slow_period_is_replaced_among_sporadic_err
         simulation.run_for(SECOND).unwrap();
         simulation.set_put_latency(80);
         simulation.set_store_faults(StoreFaults { transient_error_probability: 0.1, ..StoreFaults::default() });
-        simulation.run_for(9 * SECOND).unwrap();
-        simulation.list_nodes(NodeRole::Leader) == [3 - leader_index - candidate_index]
+        simulation.measure_write(3 - leader_index - candidate_index).unwrap()
     };
-    check_seeds(0..10, is_replaced, |is_replaced| *is_replaced);
+    check_seeds(0..10, measure_write, |duration| *duration < 9 * SECOND);
 }
 
 #[test]
-fn leader_that_cannot_read_the_floor_is_replaced_once_its_tables_are_collected() {
-    assert_leader_replaced_after_collection("GET floor");
+fn leader_that_cannot_read_the_floor_loads_rows_after_a_collection() {
+    assert_row_loaded_after_collection("GET floor");
 }
 
 #[test]
-fn leader_that_cannot_read_checkpoints_is_replaced_once_its_tables_are_collected() {
-    assert_leader_replaced_after_collection("GET checkpoints");
+fn leader_that_cannot_read_checkpoints_loads_rows_after_a_collection() {
+    assert_row_loaded_after_collection("GET checkpoints");
 }
 
-/// The leader's GETs of tables work, but find that those of its old checkpoint have been collected.
-fn assert_leader_replaced_after_collection(failing_kind: &'static str) {
+/// The leader's GETs of tables work, but those of its old checkpoint have been collected.
+fn assert_row_loaded_after_collection(failing_kind: &'static str) {
     for seed in 0..SEED_COUNT {
         let mut scenario = Scenario::new_healthy(seed, 3);
         for node in &mut scenario.nodes {
@@ -141,7 +153,6 @@ fn assert_leader_replaced_after_collection(failing_kind: &'static str) {
         simulation.run_for(20 * SECOND).unwrap();
         // Its verdict needs the stored row.
         simulation.run_scripts([(leader_index + 1) % 3], |_| vec![create_order(1, 1, Route::Log)]).unwrap();
-        assert!(!simulation.list_nodes(NodeRole::Leader).contains(&leader_index), "seed {seed}");
     }
 }
 
@@ -159,16 +170,15 @@ fn checkpoint_that_no_node_can_read_deposes_nobody() {
     assert_eq!(simulation.get_statistics().epoch_count, 1);
 }
 
-/// The probe reads an absent object, so it succeeds on a path that stalls only large responses.
 #[test]
-#[should_panic(expected = "the leader was kept")]
-fn known_issue_leader_that_can_read_only_absent_tables_is_replaced() {
-    let (mut simulation, leader_index) = start_loaded_cluster(0, 0.0);
-    let fault = NodeFault::DelayRequests { kind: "GET stored tables", delay: 600 * SECOND, percentage: 100 };
-    simulation.inject_fault(Fault::Node(Target::Leaders, fault));
-    use_request_kind(&mut simulation, leader_index, "GET tables");
-    run_with_slow_load(&mut simulation, leader_index, 20_000);
-    assert_eq!(simulation.get_statistics().epoch_count, 2, "the leader was kept");
+fn leader_that_can_read_only_absent_tables_loads_rows_within_a_second() {
+    let measure_load = |seed| {
+        let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
+        let fault = NodeFault::DelayRequests { kind: "GET stored tables", delay: 600 * SECOND, percentage: 100 };
+        simulation.inject_fault(Fault::Node(Target::Leaders, fault));
+        measure_deletion(&mut simulation, leader_index, 0)
+    };
+    check_seeds(0..10, measure_load, |duration| *duration < SECOND);
 }
 
 #[test]
@@ -209,35 +219,29 @@ fn delay_table_gets(simulation: &mut Simulation, target: Target, delay_ms: u64, 
     simulation.inject_fault(Fault::Node(target, NodeFault::DelayRequests { kind: "GET tables", delay, percentage }));
 }
 
-/// Runs for `duration_ms`, during which the node's driver reports a slow load.
+/// Runs for `duration_ms`, during which a new client of the node reads a stored row each half second.
 fn run_with_slow_load(simulation: &mut Simulation, node_index: usize, duration_ms: u64) {
-    for _ in 0..duration_ms / 50 {
-        simulation.request_access_check(node_index);
-        simulation.run_for(Duration::from_millis(50)).unwrap();
+    for _ in 0..duration_ms.div_ceil(500) {
+        let read = create_read(create_scan(SEATS, None, KeyRange::prefix(9)), Consistency::Local);
+        simulation.add_client(ClientSettings::new_pinned(node_index), Workload::new_single(read));
+        simulation.run_for(SECOND / 2).unwrap();
     }
 }
 
-/// The offsets cover the interval between the probes of the leader's own check.
 #[test]
-fn leader_without_the_tables_is_replaced_after_one_answered_probe() {
-    for (seed, offset_ms) in (0..).zip((0..1000).step_by(100)) {
+fn leader_without_the_tables_loads_rows_soon_after_its_followers_regain_them() {
+    for (seed, offset_ms) in (0..).zip((0..5000).step_by(500)) {
         let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
         delay_table_gets(&mut simulation, Target::AllNodes, 600_000, 100);
         run_with_slow_load(&mut simulation, leader_index, 5000 + offset_ms);
-        for percentage in [0, 100] {
-            delay_table_gets(&mut simulation, Target::Node(leader_index), 600_000, percentage);
-            run_with_slow_load(&mut simulation, leader_index, 250);
-        }
-        for offset in [1, 2] {
-            delay_table_gets(&mut simulation, Target::Node((leader_index + offset) % 3), 0, 0);
-        }
-        run_with_slow_load(&mut simulation, leader_index, 5000);
-        assert_eq!(simulation.get_statistics().epoch_count, 2, "offset of {offset_ms} ms");
+        delay_table_gets(&mut simulation, Target::Followers, 0, 0);
+        let duration = measure_deletion(&mut simulation, leader_index, 0);
+        assert!(duration < 5 * SECOND, "{duration:?} at an offset of {offset_ms} ms");
     }
 }
 
 #[test]
-fn leader_whose_gets_of_tables_become_slow_in_steps_is_replaced() {
+fn leader_whose_gets_of_tables_become_slow_in_steps_loads_rows_faster_than_they_take() {
     for seed in 0..SEED_COUNT {
         for delays_ms in [&[1700, 3200, 6000][..], &[1500, 2800], &[2500]] {
             let (mut simulation, leader_index) = start_loaded_cluster(seed, [0.0, 0.1][seed as usize % 2]);
@@ -245,12 +249,12 @@ fn leader_whose_gets_of_tables_become_slow_in_steps_is_replaced() {
                 delay_table_gets(&mut simulation, Target::Node(leader_index), *delay_ms, 100);
                 run_with_slow_load(&mut simulation, leader_index, 10_000);
             }
-            assert_eq!(simulation.get_statistics().epoch_count, 2, "{delays_ms:?}, seed {seed}");
+            let duration = measure_deletion(&mut simulation, leader_index, 0);
+            assert!(duration < SECOND * 3 / 2, "{duration:?} after {delays_ms:?}, seed {seed}");
         }
     }
 }
 
-/// The delays pass the timeout of a probe in both directions.
 #[test]
 fn gets_of_tables_that_are_slow_for_every_node_depose_nobody() {
     for seed in 0..SEED_COUNT {
@@ -278,15 +282,14 @@ fn gets_of_tables_that_are_mostly_slow_for_every_node_depose_nobody() {
 }
 
 #[test]
-fn leader_without_the_tables_is_replaced_among_sporadic_stalls() {
-    let count_epochs = |seed| {
+fn leader_without_the_tables_loads_rows_among_sporadic_stalls() {
+    let measure_load = |seed| {
         let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
         delay_table_gets(&mut simulation, Target::AllNodes, 30_000, 20);
         delay_table_gets(&mut simulation, Target::Node(leader_index), 30_000, 100);
-        run_with_slow_load(&mut simulation, leader_index, 9000);
-        simulation.get_statistics().epoch_count
+        measure_deletion(&mut simulation, leader_index, 0)
     };
-    check_seeds(0..10, count_epochs, |epoch_count| *epoch_count == 2);
+    check_seeds(0..10, measure_load, |duration| *duration < 9 * SECOND);
 }
 
 #[test]
@@ -303,7 +306,7 @@ fn pauses_of_a_follower_depose_nobody_while_gets_of_tables_are_slow_for_every_no
 }
 
 #[test]
-fn leader_with_slow_gets_of_tables_is_replaced_while_all_puts_are_slow() {
+fn leader_with_slow_gets_of_tables_hands_over_while_all_puts_are_slow() {
     let (mut simulation, leader_index) = start_loaded_cluster(0, 0.0);
     for delay_ms in (50..=600).step_by(50) {
         let fault =
@@ -319,17 +322,17 @@ fn leader_with_slow_gets_of_tables_is_replaced_while_all_puts_are_slow() {
 }
 
 #[test]
-fn leader_whose_gets_of_tables_mostly_stall_is_replaced() {
+fn leader_whose_gets_of_tables_mostly_stall_loads_rows() {
     for seed in 0..10 {
         let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
         delay_table_gets(&mut simulation, Target::Node(leader_index), 30_000, 80);
-        run_with_slow_load(&mut simulation, leader_index, 9000);
-        assert_eq!(simulation.get_statistics().epoch_count, 2, "the leader is kept with seed {seed}");
+        let duration = (0..10).map(|seat| measure_deletion(&mut simulation, leader_index, seat)).max();
+        assert!(duration < Some(SECOND), "seed {seed} took {duration:?}");
     }
 }
 
 #[test]
-fn leader_that_loses_the_store_is_replaced_among_sporadic_errors() {
+fn leader_that_loses_the_store_commits_among_sporadic_errors() {
     for seed in 0..10 {
         let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, 3));
         simulation.set_store_faults(StoreFaults { error_probability: 0.2, ..StoreFaults::default() });
@@ -337,13 +340,13 @@ fn leader_that_loses_the_store_is_replaced_among_sporadic_errors() {
         assert_eq!(simulation.get_statistics().epoch_count, 1, "seed {seed}");
         let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
         simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::DisconnectStore));
-        let duration = wait_for_successor(&mut simulation, leader_index, 1);
+        let duration = simulation.measure_write((leader_index + 1) % 3).unwrap();
         assert!(duration < 4 * SECOND, "seed {seed} took {duration:?}");
     }
 }
 
 #[test]
-fn candidate_whose_reads_fail_is_replaced_although_its_early_slots_land() {
+fn candidate_whose_reads_fail_takes_over_within_three_seconds() {
     for seed in 0..SEED_COUNT {
         let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
         simulation.inject_fault(Fault::Node(Target::Leaders, KILL));
@@ -358,7 +361,8 @@ fn candidate_whose_reads_fail_is_replaced_although_its_early_slots_land() {
             simulation.add_client(ClientSettings::new_pinned(healthy_index), workload);
             simulation.run_for(SECOND / 10).unwrap();
         }
-        assert_eq!(simulation.list_nodes(NodeRole::Leader), [healthy_index], "seed {seed}");
+        assert_eq!(simulation.list_nodes(NodeRole::Leader), [candidate_index], "seed {seed}");
+        assert!(simulation.measure_write(healthy_index).unwrap() < SECOND / 2, "seed {seed}");
     }
 }
 

@@ -72,7 +72,9 @@ fn run_takeover_with_a_long_backlog(seed: u64) -> CheckResult {
     scenario.nodes.iter_mut().for_each(|node| node.tuning.backlog_bytes = 500);
     let (mut simulation, leader_index) = start_cluster(Scenario { put_latency_ms: 8, ..scenario });
     add_writers(&mut simulation, leader_index, 2, 4000);
-    simulation.inject_fault(Fault::Node(Target::Followers, NodeFault::FailRequests("GET")));
+    for fault in [NodeFault::FailRequests("GET"), NodeFault::FailForwarding] {
+        simulation.inject_fault(Fault::Node(Target::Followers, fault));
+    }
     simulation.inject_fault(Fault::Node(Target::Followers, NodeFault::Pause(35 * SECOND)));
     simulation.run_for(36 * SECOND)?;
     simulation.inject_fault(Fault::Node(Target::Leaders, KILL));
@@ -108,25 +110,6 @@ fn candidate_that_never_yields_is_caught() {
 }
 
 #[test]
-fn leader_that_omits_its_failing_reads_is_caught() {
-    let run_seed = |seed| run_lasting_fault(seed, &[NodeFault::FailRequests("GET tables")]);
-    assert_reported(PlantedBug::LeaderOmitsFailingReads, run_seed, Property::Progress, "waits for");
-}
-
-#[test]
-fn standby_that_probes_only_puts_is_caught() {
-    let run_seed = |seed| {
-        let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, 3));
-        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("LIST")));
-        simulation.run_for(5 * SECOND)?;
-        let epoch_count = simulation.get_statistics().epoch_count;
-        require_progress(epoch_count == 1, format!("{epoch_count} epochs began beside a fault of all nodes"))?;
-        simulation.run_to_end().map(drop)
-    };
-    assert_reported(PlantedBug::StandbyProbesOnlyPuts, run_seed, Property::Progress, "epochs began");
-}
-
-#[test]
 fn nodes_that_replace_each_other_in_turn_are_caught() {
     let run_seed = |seed| {
         let lasting_faults = vec![(0, PARTITION)];
@@ -149,7 +132,7 @@ fn node_without_the_store_that_keeps_its_clients_is_caught() {
 
 #[test]
 fn follower_that_passes_its_memory_limit_is_caught() {
-    let run_seed = |seed| run_lasting_fault(seed, &[NodeFault::DisconnectStore]);
+    let run_seed = |seed| run_lasting_fault(seed, &[NodeFault::DisconnectStore, NodeFault::RefuseRequests]);
     assert_reported(PlantedBug::ApplyPastMemoryLimit, run_seed, Property::Progress, "keeps growing");
 }
 

@@ -44,7 +44,7 @@ fn store_that_slows_down_and_recovers_for_every_node_deposes_nobody() {
 fn slow_leader_is_replaced_among_sporadic_delays() {
     let run_seed = |seed| {
         let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
-        for kind in ["PUT probe", "GET tables"] {
+        for kind in ["PUT log", "GET tables"] {
             let sporadic_delays = NodeFault::DelayRequests { kind, delay: 2 * SECOND, percentage: 5 };
             simulation.inject_fault(Fault::Node(Target::AllNodes, sporadic_delays));
         }
@@ -53,7 +53,6 @@ fn slow_leader_is_replaced_among_sporadic_delays() {
     check_seeds(0..5, run_seed, |epoch_count| *epoch_count > 1);
 }
 
-/// Such probes time out early, until the follower repeats its test with the whole timeout.
 #[test]
 fn slow_leader_is_replaced_among_frequent_short_delays() {
     let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(0, 3));

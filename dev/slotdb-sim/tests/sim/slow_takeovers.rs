@@ -54,10 +54,8 @@ fn only_candidate_takes_over_although_half_of_its_fences_hang() {
     check_durations(4 * SECOND, |seed| measure_takeover_with_stalls(seed, "PUT fence"));
 }
 
-/// Each fence that lands counts as progress, although the takeover needs all of them.
 #[test]
-#[should_panic(expected = "seeds fail")]
-fn known_issue_candidate_whose_fences_mostly_hang_is_replaced() {
+fn candidate_whose_fences_mostly_hang_takes_over_through_a_peer() {
     check_durations(5 * SECOND, |seed| {
         let candidate_index = start_takeover(&mut start_slow_cluster(seed, 3).0);
         let (mut simulation, _) = start_slow_cluster(seed, 3);

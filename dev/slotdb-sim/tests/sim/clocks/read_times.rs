@@ -309,13 +309,14 @@ fn right_clocks_cause_no_refusal_after_a_detached_node_has_taken_over() {
     let mut simulation = Simulation::new(scenario);
     simulation.run_scripts(0..1, |_| create_schema()).unwrap();
     let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
-    simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::FailRequests("PUT lease")));
+    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("PUT lease")));
     let times = Vec::from_iter((0..40).map(|_| {
         simulation.run_scripts([leader_index], |_| vec![create_hold(2000)]).unwrap();
         simulation.run_for(SECOND).unwrap();
         get_true_timestamp(simulation.get_time())
     }));
     assert_eq!(simulation.get_statistics().epoch_count, 1);
+    simulation.inject_fault(Fault::ReconnectStore);
     for (index, downtime) in [(leader_index, 20 * SECOND), (1 - leader_index, SECOND)] {
         simulation.inject_fault(Fault::Node(Target::Node(index), NodeFault::Kill { downtime, closes_sockets: false }));
     }

@@ -1,4 +1,4 @@
-//! Known issues under storage faults. Each test asserts the right behaviour, and is expected to fail.
+//! A node whose requests to the store fail sends them through another.
 
 use serde_json::json;
 use slotdb_emulator::{Fault, FaultKind, Operation};
@@ -8,8 +8,7 @@ use crate::store::*;
 
 /// The nodes start after the checkpoint, so only the archive has the results of the key.
 #[test]
-#[should_panic(expected = "a lookup failed beside a healthy node")]
-fn known_issue_node_that_cannot_read_the_archive_keeps_its_clients() {
+fn node_that_cannot_read_the_archive_answers_lookups() {
     let store = Store::start();
     let node = store.start_node(LIVE, "100");
     run_client(&node, &["create-table", "rows"]);

@@ -1,0 +1,190 @@
+//! Runs the attempts of a request on the routes that the selector gives them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, Either, pending, select};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use slotdb_format::store_proxy::StoreAccess;
+use slotdb_format::time::Instant;
+
+use crate::selector::{AttemptRecord, RouteSelector};
+use crate::silence::FAILURE_RETENTION;
+use crate::{Outcome, RequestInfo, Route};
+
+pub trait RouteClock: Send + Sync {
+    fn read_clock(&self) -> Instant;
+
+    fn start_timer(&self, duration: Duration) -> BoxFuture<'static, ()>;
+}
+
+/// Totals since the node's start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RouteCounts {
+    /// The attempts that callers have asked for.
+    pub request_count: u64,
+    /// Those that the router has added, and how many of these were answered first.
+    pub repeat_count: u64,
+    pub won_repeat_count: u64,
+    /// Of both kinds.
+    pub peer_attempt_count: u64,
+}
+
+/// One for all buckets of a node.
+pub struct Router {
+    selector: Mutex<RouteSelector>,
+    clock: Box<dyn RouteClock>,
+}
+
+/// It counts for its route when it is dropped, so the holder of a body that is still arriving keeps it.
+pub struct Attempt {
+    router: Arc<Router>,
+    request: RequestInfo,
+    record: AttemptRecord,
+    response: Option<(Outcome, Instant)>,
+}
+
+impl Router {
+    pub fn new(clock: impl RouteClock + 'static) -> Arc<Self> {
+        Arc::new(Self { selector: Mutex::default(), clock: Box::new(clock) })
+    }
+
+    /// Takes the addresses of the nodes that may forward requests, in order of preference.
+    pub fn synchronize_node<'a>(&self, addresses: impl Iterator<Item = &'a str> + Clone) -> StoreAccess {
+        let (now, mut selector) = (self.clock.read_clock(), self.selector.lock());
+        selector.set_peers(now, addresses);
+        selector.get_access(now)
+    }
+
+    pub fn get_counts(&self) -> RouteCounts {
+        self.selector.lock().counts
+    }
+
+    /// Returns the first answer with its attempt, or else a failure, which is that of the direct route if it has one.
+    ///
+    /// A write of the log protocol gets exactly one attempt. Any other request is repeated on each other route while
+    /// it is late or has failed, as far as the budget allows.
+    pub async fn execute_request<T, F: Future<Output = (Outcome, T)>>(
+        self: &Arc<Self>,
+        request: RequestInfo,
+        start_attempt: impl Fn(Route) -> F,
+    ) -> (T, Option<Attempt>) {
+        let record = self.selector.lock().start_attempt(self.clock.read_clock(), &request);
+        let first = Attempt { router: self.clone(), request: request.clone(), record, response: None };
+        if !request.is_repeatable {
+            let (value, attempt) = first.run(&start_attempt).await;
+            return (value, attempt.has_answer().then_some(attempt));
+        }
+        let used_routes = vec![first.record.route.clone()];
+        let result = self.race_attempts(&request, (Some(first), used_routes), &start_attempt).await;
+        result.expect("the first attempt has a result")
+    }
+
+    /// Without `first` it starts with a repeat, and returns `None` if none is allowed.
+    async fn race_attempts<T, F: Future<Output = (Outcome, T)>>(
+        self: &Arc<Self>,
+        request: &RequestInfo,
+        (first, mut used_routes): (Option<Attempt>, Vec<Route>),
+        start_attempt: &impl Fn(Route) -> F,
+    ) -> Option<(T, Option<Attempt>)> {
+        let mut start_repeat = |is_late: bool| {
+            // A late read goes round the routes again, since each of its attempts may have met a sporadic stall.
+            let may_reuse = is_late && request.is_read() && used_routes.len() > 1;
+            let record =
+                self.selector.lock().start_repeat(self.clock.read_clock(), request, (&used_routes, may_reuse))?;
+            used_routes.push(record.route.clone());
+            Some(Attempt { router: self.clone(), request: request.clone(), record, response: None }.run(start_attempt))
+        };
+        let mut attempts = FuturesUnordered::new();
+        attempts.push(first.map(|attempt| attempt.run(start_attempt)).or_else(|| start_repeat(false))?);
+        let (mut failure, mut delay) = (None, self.selector.lock().get_hedge_delay(request));
+        let mut has_first_failed = false;
+        loop {
+            let (is_repeat_due, is_late) = match select(attempts.next(), self.clock.start_timer(delay)).await {
+                Either::Left((Some((value, attempt)), _)) if attempt.has_answer() => {
+                    return Some((value, Some(attempt)));
+                }
+                Either::Left((result, _)) => {
+                    let (value, attempt) = result.expect("an attempt is running");
+                    has_first_failed |= !attempt.record.is_own_repeat;
+                    if failure.is_none() || attempt.record.route == Route::Direct {
+                        failure = Some(value);
+                    }
+                    if !attempts.is_empty() {
+                        continue;
+                    }
+                    (attempt.response.is_some_and(|(outcome, _)| outcome != Outcome::Throttled), false)
+                }
+                Either::Right(_) => (true, true),
+            };
+            if is_late && attempts.len() > 1 {
+                delay = delay.max((delay * 2).min(FAILURE_RETENTION / 4));
+            }
+            match is_repeat_due.then(|| start_repeat(is_late)).flatten() {
+                Some(attempt) => attempts.push(attempt),
+                // The caller's next attempt must not wait for a silent peer.
+                None if has_first_failed || attempts.is_empty() => return failure.map(|value| (value, None)),
+                None => delay = delay.max((delay * 2).min(FAILURE_RETENTION / 4)),
+            }
+        }
+    }
+}
+
+impl Attempt {
+    pub fn get_route(&self) -> &Route {
+        &self.record.route
+    }
+
+    fn has_answer(&self) -> bool {
+        self.response.is_some_and(|(outcome, _)| outcome.is_answer())
+    }
+
+    async fn run<T, F: Future<Output = (Outcome, T)>>(mut self, start_attempt: &impl Fn(Route) -> F) -> (T, Self) {
+        let (outcome, value) = start_attempt(self.record.route.clone()).await;
+        let now = self.router.clock.read_clock();
+        self.router.selector.lock().record_response(now, &self.request, &self.record.route, outcome);
+        self.response = Some((outcome, now));
+        (value, self)
+    }
+
+    /// Run it while the next part of this attempt's body is awaited. After the hedge delay it asks other routes for
+    /// the rest, and it ends only with their answer.
+    pub async fn repeat_stalled_body<T, F: Future<Output = (Outcome, T)>>(
+        &mut self,
+        start_attempt: impl Fn(Route) -> F,
+    ) -> T {
+        let delay = self.router.selector.lock().get_hedge_delay(&self.request);
+        self.router.clock.start_timer(delay).await;
+        self.repeat_body(start_attempt)
+            .then(async |rest| if let Some(rest) = rest { rest } else { pending().await })
+            .await
+    }
+
+    /// The same at once, for a body that has failed. `None` if no other route answers.
+    pub async fn repeat_failed_body<T, F: Future<Output = (Outcome, T)>>(
+        &mut self,
+        start_attempt: impl Fn(Route) -> F,
+    ) -> Option<T> {
+        self.response = self.response.map(|(_, time)| (Outcome::Failed, time));
+        self.repeat_body(start_attempt).await
+    }
+
+    async fn repeat_body<T, F: Future<Output = (Outcome, T)>>(
+        &mut self,
+        start_attempt: impl Fn(Route) -> F,
+    ) -> Option<T> {
+        let used_routes = vec![self.record.route.clone()];
+        let (value, attempt) = self.router.race_attempts(&self.request, (None, used_routes), &start_attempt).await?;
+        // The end of that attempt counts this one as lost.
+        attempt.map(|_| value)
+    }
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        let now = self.router.clock.read_clock();
+        self.router.selector.lock().finish_attempt(now, (&self.request, &self.record), self.response);
+    }
+}
