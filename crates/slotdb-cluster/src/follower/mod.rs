@@ -59,8 +59,8 @@ pub(super) struct Follower {
     rank_unverified_until: Instant,
     /// `Some` while no leader is heard.
     search: Option<Search>,
-    /// The last time at which this node's own requests to the store had been unanswered for a store timeout.
-    pub store_silent_at: Instant,
+    /// Until this time, this node's own requests have failed too recently to replace a leader whose requests fail.
+    pub store_trusted_at: Instant,
     /// The link of the session in which this node has reported that it lacks the store.
     store_loss_link: Option<PeerLink>,
     relay: Relay,
@@ -87,7 +87,7 @@ impl Follower {
             answered_ping_sent_at: now,
             rank_unverified_until: now,
             search: Some(search),
-            store_silent_at: now,
+            store_trusted_at: now,
             store_loss_link: None,
             relay: Relay::default(),
             rounds: Rounds::default(),

@@ -81,9 +81,10 @@ impl Follower {
     fn has_leader_lost_store(&self, now: Instant, timeouts: &Timeouts) -> bool {
         let Some(LeaderSession { heartbeat, .. }) = &self.session else { return false };
         let turn = timeouts.get_takeover_timeout() * self.get_rank().unwrap_or(1);
+        let is_blocked = heartbeat.is_blocked && self.get_rank() == Some(0);
         !heartbeat.has_peer_route
-            && heartbeat.stall >= timeouts.get_commit_timeout() * 2 + turn
-            && now - self.store_silent_at >= timeouts.get_commit_timeout() + turn
+            && (is_blocked || heartbeat.stall >= timeouts.get_commit_timeout() * 2 + turn)
+            && now >= self.store_trusted_at + turn
             && self.store_loss_link.is_none()
     }
 

@@ -19,7 +19,6 @@ pub(crate) struct AbortListWriter {
     retry: Backoff,
     /// An attempt has failed, and its retry delay has not been seen to end.
     is_delayed: bool,
-    /// No probe stands for these PUTs.
     silence: StoreSilence,
 }
 

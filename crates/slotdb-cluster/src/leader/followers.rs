@@ -50,6 +50,7 @@ pub(super) struct WriterProgress {
     pub next_slot: SlotNumber,
     pub grant: CreditGrant,
     pub has_peer_route: bool,
+    pub is_blocked: bool,
 }
 
 pub(super) struct Followers {
@@ -262,6 +263,7 @@ impl Followers {
             longest_delay_age: Some(timeouts.get_longest_delay_age(now)),
             grant: progress.grant,
             has_peer_route: progress.has_peer_route,
+            is_blocked: progress.is_blocked,
             node_addresses: self.list_node_addresses(own_address),
         };
         effects.send(link, PeerMessage::Heartbeat(Box::new(heartbeat)));

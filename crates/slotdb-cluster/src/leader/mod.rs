@@ -71,7 +71,9 @@ pub(super) struct Leader {
     barriers: Barriers,
     /// Of its PUTs to the regional bucket.
     put_silence: StoreSilence,
+    /// As in [`crate::wire::Heartbeat`].
     pub has_peer_route: bool,
+    pub is_blocked: bool,
     log_time: Timestamp,
     /// The highest value that this node's estimate of log time has had while it was current and the sequencer ran.
     max_estimate: Timestamp,
@@ -103,6 +105,7 @@ impl Leader {
             followers: Followers::new(now, config.tuning.min_direct_followers),
             put_silence: StoreSilence::default(),
             has_peer_route: true,
+            is_blocked: false,
             member_list: MemberList::default(),
             isolation: Isolation::default(),
             barriers: Barriers::default(),
@@ -201,6 +204,7 @@ impl Leader {
             next_slot: self.epoch.log.get_next_slot(),
             grant: self.get_grant(),
             has_peer_route: self.has_peer_route,
+            is_blocked: self.is_blocked,
         }
     }
 

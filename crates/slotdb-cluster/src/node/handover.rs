@@ -11,7 +11,7 @@ use crate::Node;
 use crate::follower::Follower;
 
 /// The fault may follow the load, so a degraded leader stays this long after its takeover.
-const MIN_TENURE: Duration = Duration::from_secs(30);
+pub(super) const MIN_TENURE: Duration = Duration::from_secs(30);
 
 impl Node {
     /// A degraded leader's requests work through a peer, so this only saves them a hop.

@@ -8,6 +8,7 @@ use slotdb_format::store_proxy::StoreAccess;
 use slotdb_format::time::Instant;
 
 use super::Role;
+use super::handover::MIN_TENURE;
 use crate::{Node, Output};
 
 /// A request is repeated through this many other nodes at most.
@@ -18,8 +19,8 @@ pub(crate) struct OwnAccess {
     routes: StoreAccess,
     /// The end of this node's latest long stall, in which it could receive no answer.
     pub resumed_at: Instant,
-    /// The last time at which its requests had been unanswered for a store timeout.
-    pub silent_at: Instant,
+    /// See [`crate::follower::Follower::store_trusted_at`].
+    trusted_at: Instant,
     is_store_lost: bool,
     are_tables_lost: bool,
     /// Another node may serve this one's clients, and this one cannot.
@@ -94,8 +95,12 @@ impl Node {
         }
         let access = &mut self.own_access;
         (access.is_store_lost, access.are_tables_lost, access.is_impaired) = (is_lost, are_tables_lost, is_impaired);
-        if routes.silence >= self.timeouts.get_store_timeout() {
-            access.silent_at = now;
+        let is_blocked = are_reads_lost && !routes.has_peer_route;
+        if is_blocked && matches!(self.role, Role::Leader(_)) {
+            // As a follower it may not send the requests that fail, and they may fail for its successor too.
+            access.trusted_at = now + MIN_TENURE;
+        } else if routes.silence >= self.timeouts.get_store_timeout() {
+            access.trusted_at = access.trusted_at.max(now + self.timeouts.get_commit_timeout());
         }
         // A leader refuses writes instead. A follower behind a slow checkpoint must keep applying.
         self.replica.is_suspended = (is_lost || are_reads_lost)
@@ -105,9 +110,9 @@ impl Node {
         match &mut self.role {
             Role::Follower(follower) => {
                 follower.report_store_loss(is_impaired || routes.is_degraded, &mut self.effects);
-                follower.store_silent_at = access.silent_at;
+                follower.store_trusted_at = access.trusted_at;
             }
-            Role::Leader(leader) => leader.has_peer_route = routes.has_peer_route,
+            Role::Leader(leader) => (leader.has_peer_route, leader.is_blocked) = (routes.has_peer_route, is_blocked),
             Role::Stopped => {}
         }
     }

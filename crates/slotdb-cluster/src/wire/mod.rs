@@ -240,6 +240,8 @@ pub struct Heartbeat {
     pub grant: CreditGrant,
     /// The leader can repeat its requests to the store through a follower.
     pub has_peer_route: bool,
+    /// It cannot, and some class of its reads or listings has had no answer for the silence limit.
+    pub is_blocked: bool,
     /// The leader and its newest followers, for clients. Empty from a leader of release 0.4.0.
     pub node_addresses: Vec<String>,
 }

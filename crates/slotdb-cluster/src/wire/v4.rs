@@ -16,7 +16,8 @@ use super::{CreditGrant, PeerMessage};
 
 /// Release 0.4.0 always sets this bit of a heartbeat's `resend_token`.
 const RELEASE_FLAG: u64 = 1 << 63;
-/// In the bits from this one up, it also reports which of its requests to the store fail.
+/// In the bits from the last of these up, it also reports which of its requests to the store fail.
+const BLOCKED_FLAG: u64 = 1 << 62;
 const LOWEST_FLAG: u64 = 1 << 59;
 /// Release 0.4.0 adds this to the `interval` of a ping, which is otherwise whole milliseconds.
 const RELEASE_MARK_NANOS: u64 = 1;
@@ -110,6 +111,7 @@ pub fn decode_message(mut message: PeerMessage) -> Result<PeerMessage, OlderRele
 
 impl From<super::Heartbeat> for Heartbeat {
     fn from(heartbeat: super::Heartbeat) -> Self {
+        let flags = RELEASE_FLAG | (u64::from(heartbeat.is_blocked) * BLOCKED_FLAG);
         Self {
             ping_sent_at: heartbeat.ping_sent_at,
             cursor: heartbeat.cursor,
@@ -125,7 +127,7 @@ impl From<super::Heartbeat> for Heartbeat {
             relay_address: heartbeat.relay_address,
             put_latency: heartbeat.put_latency,
             longest_delay: heartbeat.longest_delay,
-            grant: CreditGrant { resend_token: heartbeat.grant.resend_token | RELEASE_FLAG, ..heartbeat.grant },
+            grant: CreditGrant { resend_token: heartbeat.grant.resend_token | flags, ..heartbeat.grant },
         }
     }
 }
@@ -153,6 +155,7 @@ impl TryFrom<Heartbeat> for super::Heartbeat {
             longest_delay_age: None,
             grant: CreditGrant { resend_token: heartbeat.grant.resend_token % LOWEST_FLAG, ..heartbeat.grant },
             has_peer_route: false,
+            is_blocked: heartbeat.grant.resend_token & BLOCKED_FLAG != 0,
             node_addresses: Vec::new(),
         })
     }
@@ -174,12 +177,16 @@ mod tests {
     }
 
     #[test]
-    fn resend_token_has_the_release_flag_and_loses_the_flags_of_faults() {
+    fn resend_token_has_the_flags_of_the_release_and_of_a_blocked_leader() {
         let grant = CreditGrant { limit: 9, resend_token: 7 };
-        let message = PeerMessage::Heartbeat(Box::new(crate::wire::Heartbeat { grant, ..Default::default() }));
-        assert_eq!(encode_value(&encode_message(message.clone()).unwrap()), create_heartbeat_bytes(1 << 63 | 7));
-        for flags in [0, 1 << 62, 1 << 61, 1 << 59] {
-            assert_eq!(decode_bytes(&create_heartbeat_bytes(1 << 63 | flags | 7)), Ok(message.clone()));
+        for is_blocked in [false, true] {
+            let message =
+                PeerMessage::Heartbeat(Box::new(crate::wire::Heartbeat { grant, is_blocked, ..Default::default() }));
+            let token = 1 << 63 | u64::from(is_blocked) << 62 | 7;
+            assert_eq!(encode_value(&encode_message(message.clone()).unwrap()), create_heartbeat_bytes(token));
+            for other_flags in [0, 1 << 61, 1 << 59] {
+                assert_eq!(decode_bytes(&create_heartbeat_bytes(token | other_flags)), Ok(message.clone()));
+            }
         }
     }
 

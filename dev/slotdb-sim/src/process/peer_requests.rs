@@ -76,7 +76,9 @@ impl PeerExchanges {
                 tasks.start_task(handler.map(move |response| TaskResult::PeerResponse(socket_id, response.ok())));
             }
             // The request may have been cancelled.
-            Packet::PeerResponse(result) => _ = self.outbound.remove(&socket_id).map(|sender| sender.send(*result)),
+            Packet::PeerResponse(result) => {
+                _ = self.outbound.remove(&socket_id).map(|sender| sender.send(*result).ok())
+            }
             Packet::Closed { .. } if self.outbound.remove(&socket_id).is_some() => {}
             Packet::Closed { .. } if self.inbound.contains_key(&socket_id) => self.inbound.remove(&socket_id)?.abort(),
             packet => return Some(packet),

@@ -286,6 +286,21 @@ fn leader_without_the_store_that_cannot_connect_to_its_followers_is_replaced_wit
 }
 
 #[test]
+fn leaders_that_can_neither_list_nor_connect_to_their_followers_are_replaced_but_not_in_turn() {
+    for (target, expected_counts) in [(Target::Leaders, 2..=2), (Target::AllNodes, 1..=4)] {
+        let (mut simulation, _) = start_cluster(Scenario::new_healthy(0, 3));
+        for fault in [NodeFault::RefuseRequests, NodeFault::FailRequests("LIST")] {
+            simulation.inject_fault(Fault::Node(target, fault));
+        }
+        for duration in [4 * SECOND, 26 * SECOND] {
+            simulation.run_for(duration).unwrap();
+            let epoch_count = simulation.get_statistics().epoch_count;
+            assert!(expected_counts.contains(&epoch_count), "{target:?}: {epoch_count} epochs");
+        }
+    }
+}
+
+#[test]
 fn node_whose_put_replies_are_lost_does_not_keep_a_new_cluster_from_committing() {
     let measure_start = |seed| {
         let mut simulation = Simulation::new(Scenario::new_healthy(seed, 2));
