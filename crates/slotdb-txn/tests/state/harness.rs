@@ -110,7 +110,6 @@ pub struct TestDatabase {
     /// How far the name of a segment is ahead of `time`.
     pub segment_lead_ms: i64,
     segment_count: u64,
-    /// Applies the batches with their values inline.
     follower: State,
     next_sequence: Sequence,
 }
@@ -257,7 +256,7 @@ impl TestDatabase {
     pub fn commit_batch(&mut self) {
         if let Some(batch) = self.uncommitted.pop_front() {
             self.state.apply_batch(&batch);
-            self.follower.apply_batch(&Arc::new(Batch { entries: self.inline_entries(&batch.entries), ..*batch }));
+            self.follower.apply_batch(&batch);
             self.sequencer.advance_state(self.state.get_view(), None);
             self.committed.push(batch);
         }
@@ -281,10 +280,6 @@ impl TestDatabase {
 
     /// Writes a checkpoint from one node's sealed layers. Only the follower installs it.
     pub fn write_checkpoint(&mut self, is_leader: bool) {
-        if is_leader && self.state.get_referenced_bytes() > 0 {
-            self.seal_layers(false);
-            return self.write_checkpoint(false);
-        }
         let layers = if is_leader { &self.state } else { &self.follower }.get_sealed_layers();
         let base = self.follower.get_checkpoint();
         let is_newer = |layer: &&Arc<SealedLayer>| layer.get_cursor().head.position > base.cursor.head.position;
@@ -292,7 +287,9 @@ impl TestDatabase {
         let mut changes = block_on(collect_changes(base, &layers)).unwrap();
         let positions = base.cursor.head.position.next()..=last_layer.get_cursor().head.position;
         let batches = self.committed.iter().filter(|batch| positions.contains(&batch.first_position));
-        changes.sources.extend(collect_table_rows(batches.map(Arc::as_ref)));
+        let batches =
+            Vec::from_iter(batches.map(|batch| Batch { entries: self.inline_entries(&batch.entries), ..**batch }));
+        changes.sources.extend(collect_table_rows(batches.iter()));
         let checkpoint = self.base.apply_changes(changes, last_layer.get_cursor(), &last_layer.get_catalog());
         self.follower.install_checkpoint(checkpoint);
     }
