@@ -246,9 +246,42 @@ export class Database {
   }
 
   /** Builds an index on the JSON fields at `paths` and waits until it is ready. */
-  async createIndex(table: string, name: string, paths: string[], options: { unique?: boolean } = {}): Promise<void> {
-    const { unique = false } = wire.validateOptions(options, "unique");
-    await executeCall(this.#native, { create_index: { table, name, paths, unique } });
+  async createIndex(
+    table: string,
+    name: string,
+    paths: string[],
+    options: { unique?: boolean; include?: string[] } = {},
+  ): Promise<void> {
+    const { unique = false, include = [] } = wire.validateOptions(options, "unique", "include");
+    await executeCall(this.#native, { create_index: { table, name, paths, unique, include } });
+  }
+
+  /** Declares a type for each path, as in `{ cents: "integer", note: "string?" }`, and checks the existing rows. */
+  async setSchema(table: string, fields: Record<string, string>): Promise<void> {
+    // A `Map` has no such entries, and would remove the schema.
+    if (Object.prototype.toString.call(fields) !== "[object Object]") throw new TypeError("fields must be a plain object");
+    await executeCall(this.#native, { set_schema: { table, fields: Object.entries(fields) } });
+  }
+
+  /** Returns the position after which a watch continues. Creates the subscription at `start`, or now. */
+  async openSubscription(name: string, tables: string[], options: { start?: number } = {}): Promise<number> {
+    const { start } = wire.validateOptions(options, "start");
+    return executeCall(this.#native, { open_subscription: { name, tables, start } });
+  }
+
+  /** Records that every change up to `position` is processed. An earlier position has no effect. */
+  async acknowledgeSubscription(name: string, position: number): Promise<void> {
+    await executeCall(this.#native, { acknowledge_subscription: { name, position } });
+  }
+
+  /** Fails if it does not exist. */
+  async dropSubscription(name: string): Promise<void> {
+    await executeCall(this.#native, { drop_subscription: { name } });
+  }
+
+  async listSubscriptions(): Promise<types.SubscriptionStatus[]> {
+    const subscriptions = await executeCall<wire.WireSubscription[]>(this.#native, "list_subscriptions");
+    return subscriptions.map(({ lag_ms, ...rest }) => ({ ...rest, lagMs: lag_ms }));
   }
 
   /** Deletes a table with its rows and indexes. Fails if it does not exist. Returns the position. */
@@ -371,11 +404,13 @@ limitArguments<Pick<typeof Database, "connect">>(Database, { connect: 2 });
 limitArguments(View.prototype, { readRows: 0 });
 limitArguments(Watch.prototype, { readChangeSet: 0 });
 limitArguments(Database.prototype, {
+  acknowledgeSubscription: 2,
   advanceLastPosition: 1,
   count: 2,
   createIndex: 4,
   createTable: 2,
   dropIndex: 2,
+  dropSubscription: 1,
   dropTable: 1,
   get: 2,
   getMany: 1,
@@ -383,8 +418,10 @@ limitArguments(Database.prototype, {
   getStatus: 0,
   insert: 3,
   listConflicts: 1,
+  listSubscriptions: 0,
   listTables: 0,
   lookupKey: 1,
+  openSubscription: 3,
   resolveIntent: 1,
   resolveKey: 1,
   runTransaction: 1,
@@ -394,6 +431,7 @@ limitArguments(Database.prototype, {
   scanPageJson: 2,
   scanPages: 2,
   setRetention: 1,
+  setSchema: 2,
   splitRanges: 3,
   transaction: 1,
   view: 2,

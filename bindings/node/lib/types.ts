@@ -230,10 +230,21 @@ export interface IndexInfo {
   readonly unique: boolean;
   readonly ready: boolean;
   readonly buildError: string | null;
+  readonly includedPaths: string[];
 }
 
 export interface TableInfo {
   readonly name: string;
   readonly direct: boolean;
   readonly indexes: IndexInfo[];
+  readonly declaredFields: Record<string, string>;
+}
+
+export interface SubscriptionStatus {
+  readonly name: string;
+  readonly tables: string[];
+  readonly position: number;
+  /** The age of the first change that is not acknowledged, or 0. `null` if there is an `error`. */
+  readonly lagMs: number | null;
+  readonly error: string | null;
 }

@@ -18,6 +18,7 @@ import type {
   Row,
   ScanBound,
   ScanOptions,
+  SubscriptionStatus,
   TableInfo,
   Verdict,
 } from "./types.js";
@@ -76,8 +77,18 @@ export interface WireConflict extends WireValue, Pick<Conflict, "position" | "ta
 export interface WireTable {
   name: string;
   options: { direct: boolean };
-  indexes: { name: string; paths: string[]; is_unique: boolean; is_ready: boolean; build_error: string | null }[];
+  indexes: {
+    name: string;
+    paths: string[];
+    is_unique: boolean;
+    is_ready: boolean;
+    build_error: string | null;
+    included_paths: string[];
+  }[];
+  declared_fields: Record<string, string>;
 }
+
+export type WireSubscription = Omit<SubscriptionStatus, "lagMs"> & { lag_ms: number | null };
 
 const KEY_PART_TYPES = ["string", "bigint", "boolean"];
 
@@ -314,12 +325,13 @@ export function decodeConflict(wire: WireConflict): Conflict {
   return { position, intentId: intent_id, table, key: decodeKey(key), value: decodeValue(wire) };
 }
 
-export function decodeTable({ name, options, indexes }: WireTable): TableInfo {
+export function decodeTable({ name, options, indexes, declared_fields }: WireTable): TableInfo {
   return {
     name,
     direct: options.direct,
-    indexes: indexes.map(({ name, paths, is_unique, is_ready, build_error }) => {
-      return { name, paths, unique: is_unique, ready: is_ready, buildError: build_error };
+    indexes: indexes.map(({ name, paths, is_unique, is_ready, build_error, included_paths }) => {
+      return { name, paths, unique: is_unique, ready: is_ready, buildError: build_error, includedPaths: included_paths };
     }),
+    declaredFields: declared_fields,
   };
 }

@@ -29,7 +29,12 @@ pub enum DatabaseCall {
     WaitUntilFolded,
     WaitUntilMirrored(Position),
     CreateTable { table: String, direct: bool },
-    CreateIndex { table: String, name: String, paths: Vec<String>, unique: bool },
+    CreateIndex { table: String, name: String, paths: Vec<String>, unique: bool, include: Vec<String> },
+    SetSchema { table: String, fields: Vec<(String, String)> },
+    OpenSubscription { name: String, tables: Vec<String>, start: Option<Position> },
+    AcknowledgeSubscription { name: String, position: Position },
+    DropSubscription { name: String },
+    ListSubscriptions,
     DropTable { table: String },
     DropIndex { table: String, name: String },
     ListTables,
@@ -80,10 +85,18 @@ impl DatabaseCall {
             Self::CreateTable { table, direct } => {
                 encode_json(database.create_table(&table, TableOptions { direct }).await?)
             }
-            Self::CreateIndex { table, name, paths, unique } => {
-                let index = IndexDefinition::new(&name, paths);
+            Self::CreateIndex { table, name, paths, unique, include } => {
+                let index = IndexDefinition::new(&name, paths).include(include);
                 database.create_index(&table, if unique { index.unique() } else { index }).await.and_then(encode_json)
             }
+            Self::SetSchema { table, fields } => {
+                let fields = fields.iter().map(|(path, type_text)| slotdb::DeclaredField::parse(path, type_text));
+                database.set_schema(&table, fields.collect::<Result<Vec<_>, _>>()?).await.and_then(encode_json)
+            }
+            Self::OpenSubscription { name, tables, start } => encode_json(database.open_subscription(&name, tables, start).await?),
+            Self::AcknowledgeSubscription { name, position } => database.acknowledge_subscription(&name, position).await.and_then(encode_json),
+            Self::DropSubscription { name } => database.drop_subscription(&name).await.and_then(encode_json),
+            Self::ListSubscriptions => encode_json(database.list_subscriptions().await?),
             Self::DropTable { table } => encode_json(database.drop_table(&table).await?),
             Self::DropIndex { table, name } => encode_json(database.drop_index(&table, &name).await?),
             Self::ListTables => encode_json(database.list_tables().await?),

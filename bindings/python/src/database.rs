@@ -216,10 +216,35 @@ impl Database {
         self.create_operation(|database| async move { database.create_table(&table, TableOptions { direct }).await })
     }
 
-    fn create_index(&self, table: String, name: &str, paths: Vec<String>, unique: bool) -> Operation {
-        let index = IndexDefinition::new(name, paths);
+    fn create_index(&self, table: String, name: &str, paths: Vec<String>, unique: bool, include: Vec<String>) -> Operation {
+        let index = IndexDefinition::new(name, paths).include(include);
         let index = if unique { index.unique() } else { index };
         self.create_operation(|database| async move { database.create_index(&table, index).await })
+    }
+
+    fn set_schema(&self, table: String, fields: Vec<(String, String)>) -> Operation {
+        self.create_operation(|database| async move {
+            let fields = fields.iter().map(|(path, type_text)| slotdb::DeclaredField::parse(path, type_text));
+            database.set_schema(&table, fields.collect::<Result<Vec<_>, _>>()?).await
+        })
+    }
+
+    fn open_subscription(&self, name: String, tables: Vec<String>, start: Option<&Bound<'_, PyAny>>) -> PyResult<Operation> {
+        let start = start.map(|start| parse_unsigned("start", start).map(Position)).transpose()?;
+        Ok(self.create_operation(|database| async move { database.open_subscription(&name, tables, start).await }))
+    }
+
+    fn acknowledge_subscription(&self, name: String, position: &Bound<'_, PyAny>) -> PyResult<Operation> {
+        let position = Position(parse_unsigned("position", position)?);
+        Ok(self.create_operation(|database| async move { database.acknowledge_subscription(&name, position).await }))
+    }
+
+    fn drop_subscription(&self, name: String) -> Operation {
+        self.create_operation(|database| async move { database.drop_subscription(&name).await })
+    }
+
+    fn list_subscriptions(&self) -> Operation {
+        self.create_operation(|database| async move { database.list_subscriptions().await })
     }
 
     fn drop_table(&self, table: String) -> Operation {

@@ -29,7 +29,8 @@ macro_rules! define_dataclasses {
 }
 
 define_dataclasses! {
-    Change ChangeSet Conflict CursorPage FailedCheck IndexInfo InsertReceipt JsonPage KeyVerdict Page Row TableInfo Verdict
+    Change ChangeSet Conflict CursorPage FailedCheck IndexInfo InsertReceipt JsonPage KeyVerdict Page Row
+    SubscriptionStatus TableInfo Verdict
 }
 
 pub struct Imports {

@@ -2,12 +2,13 @@
 
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
+use pyo3::types::IntoPyDict;
 use pyo3::types::{PyBytes, PyList, PyTuple};
 use slotdb::json::{JsonFailedCheck, JsonPage, JsonVerdict, encode_range_token};
 use slotdb::model::KeyPartRef;
 use slotdb::{
     Conflict, CursorPage, Error, FailedCheck, IndexInfo, InsertReceipt, Key, KeyVerdict, MutationResult, NodeStatus,
-    Outcome, Page, Position, RetentionStatus, Row, TableChange, TableChangeKind, TableChangeSet, TableInfo, Value,
+    Outcome, Page, Position, RetentionStatus, Row, SubscriptionStatus, TableChange, TableChangeKind, TableChangeSet, TableInfo, Value,
     Verdict,
 };
 
@@ -118,11 +119,15 @@ implement_to_python! {
         let (key, value) = (insert.key.to_python(py)?, insert.value.to_python(py)?);
         create_instance!(py, Conflict, (position.0, intent_id.to_string(), &*insert.table, key, value))
     };
-    IndexInfo => |IndexInfo { name, paths, is_unique, is_ready, build_error }, py| {
-        create_instance!(py, IndexInfo, (&**name, paths, is_unique, is_ready, build_error))
+    IndexInfo => |IndexInfo { name, paths, is_unique, is_ready, build_error, included_paths }, py| {
+        create_instance!(py, IndexInfo, (&**name, paths, is_unique, is_ready, build_error, included_paths))
     };
-    TableInfo => |TableInfo { name, options, indexes }, py| {
-        create_instance!(py, TableInfo, (&**name, options.direct, indexes.to_python(py)?))
+    TableInfo => |TableInfo { name, options, indexes, declared_fields, pending_schema: _ }, py| {
+        let fields = declared_fields.iter().map(|field| (&field.path, field.format_type())).into_py_dict(py)?;
+        create_instance!(py, TableInfo, (&**name, options.direct, indexes.to_python(py)?, fields))
+    };
+    SubscriptionStatus => |SubscriptionStatus { name, tables, position, lag_ms, error }, py| {
+        create_instance!(py, SubscriptionStatus, (name, tables, position.0, lag_ms, error))
     };
     RetentionStatus => |status, py| Value::from(serde_json::json!(status)).to_python(py);
     NodeStatus => |status, py| Value::from(serde_json::json!(status)).to_python(py);

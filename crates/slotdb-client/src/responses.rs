@@ -139,7 +139,10 @@ impl Client {
         if let Body::Write(write) = &request.body
             && matches!(
                 write.submission.intent.operation,
-                Operation::CreateIndex { .. } | Operation::CreatePinnedIndex { .. }
+                Operation::CreateIndex { .. }
+                    | Operation::CreatePinnedIndex { .. }
+                    | Operation::CreateCoveringIndex { .. }
+                    | Operation::SetSchema { .. }
             )
         {
             self.intent_ids.keep_resolvable(write.submission.intent.id);

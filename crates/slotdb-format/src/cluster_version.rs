@@ -32,6 +32,15 @@ pub enum ClusterVersion {
 }
 
 impl ClusterVersion {
+    pub fn require_v5(self, feature: &str) -> Result<(), crate::model::InvalidInput> {
+        if self < Self::V5 {
+            return Err(crate::model::InvalidInput(format!(
+                "{feature} needs cluster version 5; upgrade every node, and wait until `slotdb status` shows that version"
+            )));
+        }
+        Ok(())
+    }
+
     pub const LATEST: Self = Self::V5;
 
     pub const fn to_number(self) -> u32 {

@@ -65,3 +65,9 @@ pub const MAX_TTL_MS: u64 = 100 * 365 * 86_400_000;
 pub const MAX_TABLES: usize = 1024;
 pub const MAX_INDEXES_PER_TABLE: usize = 16;
 pub const MAX_INDEX_PATHS: usize = 8;
+pub const MAX_INCLUDED_PATHS: usize = 16;
+/// Of the JSON of a row's indexed and included fields. An index entry includes none above it.
+pub const MAX_INCLUDED_BYTES: usize = 1024;
+pub const MAX_DECLARED_FIELDS: usize = 256;
+pub const MAX_DECIMAL_SCALE: u8 = 18;
+pub const MAX_DECIMAL_DIGITS: u8 = 28;

@@ -175,6 +175,12 @@ pub enum PlantedBug {
     DiscardOldListing,
     /// A range deletion misses the writes of the layers that were released after its listing's snapshot.
     ListingIgnoresReleasedWrites,
+    /// A scan evaluates a filter on an index entry that does not include its field.
+    CoverEveryFilter,
+    /// A row that predates its index gets the version of its entry.
+    ReturnEntryVersion,
+    /// A schema is ready without a check of the existing rows.
+    SkipSchemaCheck,
     /// The store's HTTP client follows redirects.
     FollowRedirects,
     /// A copy publishes over whichever floor its destination has.

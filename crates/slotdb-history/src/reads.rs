@@ -237,8 +237,8 @@ impl<B: HistoryBucket> History<B> {
                 (None, None, _) => {}
             }
             let select = |_: &Catalog| {
-                let row_keys = entries[..row_count].iter().map(|entry| entry.value.as_bytes());
-                let keys = row_keys.chain(request.unfolded.iter().map(|insert| insert.key.as_bytes()));
+                let row_keys = Vec::from_iter(entries[..row_count].iter().map(|entry| entry.get_indexed_key()));
+                let keys = row_keys.iter().chain(request.unfolded.iter().map(|insert| insert.key.as_bytes()));
                 (KeyFilter::from_keys(keys.map(|key| (table_keyspace, key)), Some((keyspace, part.clone()))), None)
             };
             let read = |snapshot, _| execute_query(snapshot, Some(part.clone()), request);

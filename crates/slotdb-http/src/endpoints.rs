@@ -21,7 +21,7 @@ use crate::access::{check_access, create_invalid_token_error, end_on_revocation}
 use crate::call::{Call, CallResult, IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH, LAST_EVENT_ID, discard_body};
 use crate::context::Context;
 use crate::error::ApiError;
-use crate::handlers::{mirror, operations, read, schema, watch, write};
+use crate::handlers::{mirror, operations, read, schema, subscriptions, watch, write};
 use crate::identity::{check_expected_database, check_serving};
 use crate::request_log::OperationName;
 
@@ -90,6 +90,11 @@ define_endpoints! {
     PUT "/v1/tables/{table}/indexes/{index}" => schema::create_index, Some(Admin), TIMEOUT, &[];
     DELETE "/v1/tables/{table}" => schema::drop_table, Some(Admin), TIMEOUT, &[];
     DELETE "/v1/tables/{table}/indexes/{index}" => schema::drop_index, Some(Admin), TIMEOUT, &[];
+    PUT "/v1/tables/{table}/schema" => schema::set_schema, Some(Admin), TIMEOUT, &[];
+    GET "/v1/subscriptions" => subscriptions::list_subscriptions, Some(ReadOnly), TIMEOUT, &[];
+    PUT "/v1/subscriptions/{name}" => subscriptions::open_subscription, Some(ReadWrite), TIMEOUT, &[];
+    PATCH "/v1/subscriptions/{name}" => subscriptions::acknowledge_subscription, Some(ReadWrite), TIMEOUT, &[];
+    DELETE "/v1/subscriptions/{name}" => subscriptions::drop_subscription, Some(ReadWrite), TIMEOUT, &[];
     GET "/v1/retention" => schema::get_retention, Some(ReadOnly), TIMEOUT, &[];
     PATCH "/v1/retention" => schema::set_retention, Some(Admin), TIMEOUT, &[];
     GET "/v1/tables/{table}/rows" => read::scan_rows, Some(ReadOnly), SCAN, &[IF_NONE_MATCH];

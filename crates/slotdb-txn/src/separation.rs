@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use slotdb_format::model::json::Document;
-use slotdb_format::model::{Key, Submission, Value, encode_document_entry_key};
+use slotdb_format::model::{Key, Submission, Value};
 use slotdb_format::segment::encode_segment;
 use slotdb_format::wire::{EncodedSubmission, IndexKey, SeparatedSubmission, SeparatedValue};
 
@@ -69,9 +69,9 @@ fn take_values(
 /// Omits an index that cannot hold the row. The leader then loads the value, and finds the same error.
 fn create_index_keys(table: &Table, key: &Key, value: &Value) -> Vec<IndexKey> {
     let mut document = Document::new(value);
-    let create_key = |Index { name, keyspace, paths, is_unique, .. }: &Index| {
-        let key = encode_document_entry_key(name, paths, *is_unique, key.as_bytes(), &mut document).ok()?;
-        Some(IndexKey { keyspace: *keyspace, key: key.unwrap_or_default() })
+    let create_key = |index: &Index| {
+        let key = index.compute_entry(key.as_bytes(), &mut document).ok()?;
+        Some(IndexKey { keyspace: index.keyspace, key: key.unwrap_or_default() })
     };
     table.iter_maintained_indexes().filter_map(create_key).collect()
 }

@@ -8,6 +8,7 @@ pub mod json;
 mod runtime;
 mod value;
 
+pub use api::subscriptions::{SUBSCRIPTION_TABLE, SubscriptionStatus};
 pub use api::{
     Conflicts, Count, CursorPage, Database, DuplicateGroup, IndexDefinition, IndexViolations, InsertReceipt,
     KeyVerdict, KeyedRun, Lookup, Page, Pages, ReadWriteTransaction, Scan, TransactionBuilder, Verdict, View, Watch,
@@ -22,9 +23,9 @@ pub use slotdb_client::{
 pub use slotdb_format::ids::{DatabaseId, IntentId, Position};
 pub use slotdb_format::model::{
     Allocation, Change, ChangeKind, ChangeSet, Check, Comparison, Condition, Conflict, Consistency, Decimal,
-    FailedCheck, FailureReason, FieldFilter, IndexBuildInfo, IndexInfo, InvalidInput, Key, KeyPart, KeyRange,
-    MutationResult, Outcome, RetentionStatus, Route, Row, TableChange, TableChangeKind, TableChangeSet, TableInfo,
-    TableOptions, Value,
+    DeclaredField, FailedCheck, FailureReason, FieldFilter, FieldType, IndexBuildInfo, IndexInfo, InvalidInput, Key,
+    KeyPart, KeyRange, MutationResult, Outcome, PendingSchema, RetentionStatus, Route, Row, TableChange,
+    TableChangeKind, TableChangeSet, TableInfo, TableOptions, Value,
 };
 pub use slotdb_format::time::Timestamp;
 pub use slotdb_format::wire::{

@@ -23,6 +23,7 @@ from ._types import (
     Page,
     Row,
     ScanOptions,
+    SubscriptionStatus,
     TableInfo,
     Verdict,
 )
@@ -59,6 +60,7 @@ __all__ = [
     "RefusedError",
     "Row",
     "ScanOptions",
+    "SubscriptionStatus",
     "TableInfo",
     "TransactionBuilder",
     "Verdict",

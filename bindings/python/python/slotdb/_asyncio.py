@@ -3,7 +3,7 @@
 Cancelling a write does not withdraw it: it may still be applied, once.
 """
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import Mapping, AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from typing import Any, Self, TypeVar, Unpack
 
 from . import _native
@@ -27,6 +27,7 @@ from ._types import (
     Page,
     Row,
     ScanOptions,
+    SubscriptionStatus,
     TableInfo,
     Verdict,
     WatchedTables,
@@ -176,8 +177,23 @@ class AsyncDatabase(BaseDatabase):
     async def create_table(self, table: str, *, direct: bool = False) -> int:
         return await self._native.create_table(table, direct)
 
-    async def create_index(self, table: str, name: str, paths: Sequence[str], *, unique: bool = False) -> None:
-        await self._native.create_index(table, name, paths, unique)
+    async def create_index(self, table: str, name: str, paths: Sequence[str], *, unique: bool = False, include: Sequence[str] = ()) -> None:
+        await self._native.create_index(table, name, paths, unique, include)
+
+    async def set_schema(self, table: str, fields: Mapping[str, str]) -> None:
+        await self._native.set_schema(table, list(fields.items()))
+
+    async def open_subscription(self, name: str, tables: Sequence[str], *, start: int | None = None) -> int:
+        return await self._native.open_subscription(name, tables, start)
+
+    async def acknowledge_subscription(self, name: str, position: int) -> None:
+        await self._native.acknowledge_subscription(name, position)
+
+    async def drop_subscription(self, name: str) -> None:
+        await self._native.drop_subscription(name)
+
+    async def list_subscriptions(self) -> list[SubscriptionStatus]:
+        return await self._native.list_subscriptions()
 
     async def drop_table(self, table: str) -> int:
         return await self._native.drop_table(table)

@@ -1,6 +1,6 @@
 """The blocking API. Calls release the GIL while they wait, and objects may be shared between threads."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Mapping, Callable, Iterable, Iterator, Sequence
 from typing import Any, Self, TypeVar, Unpack
 
 from . import _native
@@ -24,6 +24,7 @@ from ._types import (
     Page,
     Row,
     ScanOptions,
+    SubscriptionStatus,
     TableInfo,
     Verdict,
     WatchedTables,
@@ -184,9 +185,28 @@ class Database(BaseDatabase):
         """Succeeds without effect if the table exists with the same options. Returns the position."""
         return self._native.create_table(table, direct).wait()
 
-    def create_index(self, table: str, name: str, paths: Sequence[str], *, unique: bool = False) -> None:
+    def create_index(self, table: str, name: str, paths: Sequence[str], *, unique: bool = False, include: Sequence[str] = ()) -> None:
         """Builds an index on the JSON fields at `paths` and waits until it is ready."""
-        self._native.create_index(table, name, paths, unique).wait()
+        self._native.create_index(table, name, paths, unique, include).wait()
+
+    def set_schema(self, table: str, fields: Mapping[str, str]) -> None:
+        """Declares a type for each path, as in `{"cents": "integer", "note": "string?"}`, and checks existing rows."""
+        self._native.set_schema(table, list(fields.items())).wait()
+
+    def open_subscription(self, name: str, tables: Sequence[str], *, start: int | None = None) -> int:
+        """Returns the position after which a watch continues. Creates the subscription at `start`, or now."""
+        return self._native.open_subscription(name, tables, start).wait()
+
+    def acknowledge_subscription(self, name: str, position: int) -> None:
+        """Records that every change up to `position` is processed. An earlier position has no effect."""
+        self._native.acknowledge_subscription(name, position).wait()
+
+    def drop_subscription(self, name: str) -> None:
+        """Fails if it does not exist."""
+        self._native.drop_subscription(name).wait()
+
+    def list_subscriptions(self) -> list[SubscriptionStatus]:
+        return self._native.list_subscriptions().wait()
 
     def drop_table(self, table: str) -> int:
         """Deletes a table with its rows and indexes. Fails if it does not exist. Returns the position."""

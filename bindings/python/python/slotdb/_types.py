@@ -242,6 +242,7 @@ class IndexInfo:
     unique: bool
     ready: bool
     build_error: str | None
+    included_paths: list[str]
 
 
 @dataclass(frozen=True, slots=True)
@@ -249,3 +250,14 @@ class TableInfo:
     name: str
     direct: bool
     indexes: list[IndexInfo]
+    declared_fields: dict[str, str]
+
+
+@dataclass(frozen=True, slots=True)
+class SubscriptionStatus:
+    name: str
+    tables: list[str]
+    position: int
+    lag_ms: int | None
+    """The age of the first change that is not acknowledged, or 0. `None` if there is an `error`."""
+    error: str | None

@@ -24,6 +24,9 @@ pub struct PurgeArgs {
     /// Keep the history from this position on [default: keep none].
     #[arg(long, value_name = "POSITION")]
     before_position: Option<u64>,
+    /// Also erase changes that a subscription has not acknowledged.
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     confirmation: ConfirmationArgs,
 }
@@ -67,7 +70,11 @@ pub async fn purge_history(
     let prompt = format!("Erase all history and all conflicts before {end}? Nothing can then restore them.");
     args.confirmation.require_confirmation(&prompt).await?;
     let (before_position, options) = (args.before_position.map(Position), connection.load_options()?);
-    let position = database.start_purge(before_position).await?;
+    let position = if args.force {
+        database.force_purge(before_position).await?
+    } else {
+        database.start_purge(before_position).await?
+    };
     eprintln!("erasing the history before position {position}; this continues if the command is interrupted");
 
     let unfinished = || {

@@ -10,6 +10,7 @@ pub mod read;
 mod retries;
 mod schema;
 mod status;
+mod subscriptions;
 mod transfer;
 mod watch_start;
 mod write;
@@ -30,6 +31,16 @@ pub enum DataCommand {
     CreateTable(Invocation<schema::CreateTableArgs>),
     /// Create an index on JSON fields and wait until it is built.
     CreateIndex(Invocation<schema::CreateIndexArgs>),
+    /// Declare the fields that a table's rows must or may have, and wait until the existing rows are checked.
+    SetSchema(Invocation<schema::SetSchemaArgs>),
+    /// List the named subscriptions with their lag.
+    Subscriptions(Invocation<NoArgs>),
+    /// Print the position after which a subscription continues, and create it if it does not exist.
+    OpenSubscription(Invocation<subscriptions::OpenArgs>),
+    /// Record that a subscription's changes up to a position are processed.
+    AcknowledgeSubscription(Invocation<subscriptions::AcknowledgeArgs>),
+    /// Delete a subscription.
+    DropSubscription(Invocation<subscriptions::DropArgs>),
     /// Delete a table with its rows and indexes.
     DropTable(Invocation<schema::DropTableArgs>),
     /// Delete an index.
@@ -141,6 +152,13 @@ pub async fn run_data_command(command: DataCommand) -> anyhow::Result<ExitCode> 
         DataCommand::Tables(invocation) => invocation.run(schema::list_tables).await,
         DataCommand::CreateTable(invocation) => invocation.run_write(schema::create_table).await,
         DataCommand::CreateIndex(invocation) => invocation.run_write(schema::create_index).await,
+        DataCommand::SetSchema(invocation) => invocation.run_write(schema::set_schema).await,
+        DataCommand::Subscriptions(invocation) => invocation.run(subscriptions::list_subscriptions).await,
+        DataCommand::OpenSubscription(invocation) => invocation.run_write(subscriptions::open_subscription).await,
+        DataCommand::AcknowledgeSubscription(invocation) => {
+            invocation.run_write(subscriptions::acknowledge_subscription).await
+        }
+        DataCommand::DropSubscription(invocation) => invocation.run_write(subscriptions::drop_subscription).await,
         DataCommand::DropTable(invocation) => invocation.run_write(schema::drop_table).await,
         DataCommand::DropIndex(invocation) => invocation.run_write(schema::drop_index).await,
         DataCommand::SetRetention(invocation) => invocation.run_write(schema::set_retention).await,

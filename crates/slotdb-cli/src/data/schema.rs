@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use serde_json::json;
-use slotdb::{Database, IndexDefinition, TableInfo, TableOptions};
+use slotdb::{Database, DeclaredField, IndexDefinition, TableInfo, TableOptions};
 
 use super::NoArgs;
 use super::indexes::report_build_progress;
@@ -30,6 +30,26 @@ pub struct CreateIndexArgs {
     /// Reject a transaction that gives two rows the same indexed values.
     #[arg(long)]
     unique: bool,
+    /// Store this field in the index too. A scan of only such fields and the indexed ones reads no row.
+    #[arg(long, value_name = "PATH", conflicts_with = "unique")]
+    include: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct SetSchemaArgs {
+    table: String,
+    /// A TYPE is string, integer, decimal(PLACES), number, boolean, object or array. A `?` after it makes the field optional.
+    #[arg(value_name = "PATH:TYPE", value_parser = parse_declared_field, required_unless_present = "remove")]
+    fields: Vec<DeclaredField>,
+    /// Remove the schema.
+    #[arg(long, conflicts_with = "fields")]
+    remove: bool,
+}
+
+fn parse_declared_field(text: &str) -> anyhow::Result<DeclaredField> {
+    let (path, type_text) =
+        text.rsplit_once(':').ok_or_else(|| anyhow::anyhow!("expected PATH:TYPE, as in cents:integer"))?;
+    Ok(DeclaredField::parse(path, type_text)?)
 }
 
 #[derive(clap::Args)]
@@ -81,7 +101,7 @@ pub async fn create_index(
     database: &Database,
     printer: &mut Printer,
 ) -> anyhow::Result<ExitCode> {
-    let definition = IndexDefinition::new(&args.index, args.paths);
+    let definition = IndexDefinition::new(&args.index, args.paths).include(args.include);
     let creation = database.create_index(&args.table, if args.unique { definition.unique() } else { definition });
     tokio::select! {
         result = creation => result?,
@@ -89,6 +109,14 @@ pub async fn create_index(
     }
     let result = json!({ "table": args.table, "index": args.index });
     printer.print_item(&result, |_| format!("index {} is ready", args.index))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub async fn set_schema(args: SetSchemaArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    database.set_schema(&args.table, args.fields).await?;
+    let state = if args.remove { "removed" } else { "set" };
+    printer
+        .print_item(&json!({ "table": args.table }), |_| format!("the schema of table {} is {state}", args.table))?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -122,6 +150,15 @@ pub async fn set_retention(
 
 fn format_table(table: &TableInfo) -> String {
     let mut text = format!("{}{}", table.name, if table.options.direct { " (direct)" } else { "" });
+    let pending = table.pending_schema.iter().map(|pending| {
+        (&pending.fields, if pending.has_failed { ", not applied: some rows do not fit" } else { ", being checked" })
+    });
+    for (fields, state) in
+        [(&table.declared_fields, "")].into_iter().chain(pending).filter(|(fields, _)| !fields.is_empty())
+    {
+        let fields = Vec::from_iter(fields.iter().map(|field| format!("{}:{}", field.path, field.format_type())));
+        let _ = write!(text, "\n  schema {}{state}", escape_controls(&fields.join(" ")));
+    }
     for index in &table.indexes {
         let state = match &index.build_error {
             Some(error) => format!(", failed: {error}"),
@@ -129,6 +166,9 @@ fn format_table(table: &TableInfo) -> String {
             None => ", building".to_owned(),
         };
         let kind = if index.is_unique { "unique index" } else { "index" };
+        let included =
+            (!index.included_paths.is_empty()).then(|| format!(" including {}", index.included_paths.join(", ")));
+        let state = included.unwrap_or_default() + &state;
         let line = escape_controls(&format!("{kind} {} on {}{state}", index.name, index.paths.join(", ")));
         let _ = write!(text, "\n  {line}");
     }

@@ -83,6 +83,19 @@ pub enum Operation {
         is_new: bool,
         setting: Option<Box<super::MirrorSetting>>,
     },
+    /// As `CreateIndex`, or `CreatePinnedIndex`, for an ordinary index whose entries also hold other fields.
+    CreateCoveringIndex {
+        table: Name,
+        table_position: Option<Position>,
+        name: Name,
+        paths: Vec<String>,
+        included_paths: Vec<String>,
+    },
+    /// Starts checking that the rows of `table` have `fields`. Without fields, it removes the schema.
+    SetSchema {
+        table: Name,
+        fields: Vec<super::DeclaredField>,
+    },
 }
 
 impl Operation {

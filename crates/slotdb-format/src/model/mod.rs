@@ -1,7 +1,9 @@
 //! The data model that applications see: keys, values, transactions, verdicts and queries.
 
 mod decimal;
+mod declared_fields;
 mod error;
+mod index_entry;
 mod index_key;
 mod insert;
 mod intent;
@@ -19,7 +21,9 @@ mod verdict;
 mod watch;
 
 pub use decimal::Decimal;
+pub use declared_fields::{DeclaredField, FieldType, PendingSchema, check_declared_fields, field_map};
 pub use error::InvalidInput;
+pub use index_entry::encode_entry_value;
 pub use index_key::{encode_document_entry_key, encode_entry_key};
 pub use insert::Insert;
 pub use intent::{Intent, Operation, Route, Submission, TableOptions};
@@ -31,7 +35,7 @@ pub use query::{
     ReadResponse, ReadTimeouts, TableInfo, WrittenHead,
 };
 pub use retention::{DEFAULT_HISTORY_RETENTION_MS, RetentionStatus};
-pub use selection::{FieldFilter, RowSelector, ScanOutput, Selection};
+pub use selection::{FieldFilter, RowSelector, ScanOutput, Selection, select_fields};
 pub use transaction::{
     Allocation, Check, Comparison, Condition, FieldUpdate, Mutation, MutationKind, MutationResult, RangeDeletion,
     Transaction,

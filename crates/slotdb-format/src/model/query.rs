@@ -260,6 +260,10 @@ pub struct TableInfo {
     pub name: Name,
     pub options: TableOptions,
     pub indexes: Vec<IndexInfo>,
+    /// Every row fits them.
+    #[serde(with = "super::field_map")]
+    pub declared_fields: Vec<super::DeclaredField>,
+    pub pending_schema: Option<super::PendingSchema>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -270,6 +274,8 @@ pub struct IndexInfo {
     pub is_ready: bool,
     /// Why the build stopped. Every token may read it, so it names no row.
     pub build_error: Option<String>,
+    /// A scan that reads only these and `paths` reads no row.
+    pub included_paths: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

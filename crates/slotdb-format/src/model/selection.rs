@@ -117,6 +117,13 @@ impl<'a> RowSelector<'a> {
     }
 }
 
+/// The JSON object that [`ScanOutput::Fields`] with `paths` makes of `document`.
+pub fn select_fields(paths: &[Vec<String>], document: &mut Document) -> Vec<u8> {
+    let mut text = Vec::new();
+    append_object(&group_paths(&Vec::from_iter(paths.iter().map(Vec::as_slice)), 0), document, &mut text);
+    text
+}
+
 /// Groups `paths` by their name at `depth`, in the order of first occurrence. A path includes those that extend it.
 fn group_paths<'a>(paths: &[&'a [String]], depth: usize) -> Vec<SelectedMember<'a>> {
     let mut members: Vec<SelectedMember<'a>> = Vec::new();

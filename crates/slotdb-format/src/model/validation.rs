@@ -3,15 +3,17 @@
 use serde::Serialize;
 
 use super::{
-    Allocation, Check, Condition, Insert, Intent, InvalidInput, Key, KeyRange, Mutation, MutationKind, Operation,
-    Query, RangeDeletion, ReadRequest, ScanOutput, Selection, Submission, Transaction, Value, WatchQuery, json,
+    Allocation, Check, Condition, DeclaredField, FieldType, Insert, Intent, InvalidInput, Key, KeyRange, Mutation,
+    MutationKind, Operation, Query, RangeDeletion, ReadRequest, ScanOutput, Selection, Submission, Transaction, Value,
+    WatchQuery, json,
 };
 use crate::codec::get_encoded_size;
 use crate::limits::{
-    MAX_ALLOCATION_RANGES, MAX_ALLOCATIONS, MAX_CHECKS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_INDEX_PATHS, MAX_INTENT_BYTES,
-    MAX_KEY_BYTES, MAX_KEY_PARTS, MAX_MUTATIONS, MAX_NAME_BYTES, MAX_PAGE_ROWS, MAX_RANGE_DELETED_ROWS,
-    MAX_RANGE_DELETIONS, MAX_SCAN_FIELDS, MAX_SCAN_FILTERS, MAX_SCAN_OPERAND_BYTES, MAX_SPLIT_PARTS, MAX_TTL_MS,
-    MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS, MAX_VALUE_BYTES, MAX_WATCH_RANGES,
+    MAX_ALLOCATION_RANGES, MAX_ALLOCATIONS, MAX_CHECKS, MAX_DECIMAL_SCALE, MAX_DECLARED_FIELDS,
+    MAX_IDEMPOTENCY_KEY_BYTES, MAX_INCLUDED_PATHS, MAX_INDEX_PATHS, MAX_INTENT_BYTES, MAX_KEY_BYTES, MAX_KEY_PARTS,
+    MAX_MUTATIONS, MAX_NAME_BYTES, MAX_PAGE_ROWS, MAX_RANGE_DELETED_ROWS, MAX_RANGE_DELETIONS, MAX_SCAN_FIELDS,
+    MAX_SCAN_FILTERS, MAX_SCAN_OPERAND_BYTES, MAX_SPLIT_PARTS, MAX_TTL_MS, MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS,
+    MAX_VALUE_BYTES, MAX_WATCH_RANGES,
 };
 
 /// The successor of the longest index entry key, which is the indexed values and a row key.
@@ -62,6 +64,13 @@ impl Operation {
                 validate_count("the number of index paths", paths.len(), 1, MAX_INDEX_PATHS)?;
                 paths.iter().try_for_each(|path| validate_path(path))
             }
+            Self::CreateCoveringIndex { table, name, paths, included_paths, .. } => {
+                let (table, name, paths) = (table.clone(), name.clone(), paths.clone());
+                Self::CreateIndex { table, name, paths, is_unique: false }.validate()?;
+                validate_count("the number of included paths", included_paths.len(), 1, MAX_INCLUDED_PATHS)?;
+                included_paths.iter().try_for_each(|path| validate_path(path))
+            }
+            Self::SetSchema { table, fields } => validate_table_name(table).and(validate_schema(fields)),
             Self::Abort => Ok(()),
             Self::ResolveKey(key) => validate_idempotency_key(key),
             Self::Purge { .. } | Self::RetireWriters { .. } => Ok(()),
@@ -164,6 +173,20 @@ impl WatchQuery {
         self.to_selection().iter().try_for_each(Selection::validate)?;
         self.ranges.iter().try_for_each(|(table, range)| validate_range(table, None, range))
     }
+}
+
+fn validate_schema(fields: &[DeclaredField]) -> Result<(), InvalidInput> {
+    validate_count("the number of declared fields", fields.len(), 0, MAX_DECLARED_FIELDS)?;
+    for (index, DeclaredField { path, field_type, .. }) in fields.iter().enumerate() {
+        validate_path(path)?;
+        if let FieldType::Decimal(scale) = field_type {
+            validate_count("the scale of a decimal", *scale, 0, MAX_DECIMAL_SCALE)?;
+        }
+        if fields[..index].iter().any(|earlier| earlier.path == *path) {
+            return Err(InvalidInput(format!("field {path:?} is declared twice")));
+        }
+    }
+    Ok(())
 }
 
 fn validate_check(check: &Check) -> Result<(), InvalidInput> {

@@ -4,5 +4,6 @@ pub mod mirror;
 pub mod operations;
 pub mod read;
 pub mod schema;
+pub mod subscriptions;
 pub mod watch;
 pub mod write;

@@ -23,6 +23,14 @@ struct IndexBody {
     paths: Vec<String>,
     #[serde(default)]
     unique: bool,
+    include: Option<Vec<String>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SchemaBody {
+    #[serde(with = "slotdb::model::field_map")]
+    fields: Vec<slotdb::DeclaredField>,
 }
 
 #[derive(Deserialize)]
@@ -43,10 +51,17 @@ pub async fn create_table(call: Call) -> CallResult {
 }
 
 pub async fn create_index(call: Call) -> CallResult {
-    let IndexBody { paths, unique } = call.parse_body()?;
-    let definition = IndexDefinition::new(&call.require_parameter::<String>("index")?, paths);
+    let IndexBody { paths, unique, include } = call.parse_body()?;
+    let definition =
+        IndexDefinition::new(&call.require_parameter::<String>("index")?, paths).include(include.unwrap_or_default());
     let database = call.get_database()?;
     database.create_index(call.get_table(), if unique { definition.unique() } else { definition }).await?;
+    Ok(Json(json!({ "position": database.get_last_position() })).into_response())
+}
+
+pub async fn set_schema(call: Call) -> CallResult {
+    let (SchemaBody { fields }, database) = (call.parse_body()?, call.get_database()?);
+    database.set_schema(call.get_table(), fields).await?;
     Ok(Json(json!({ "position": database.get_last_position() })).into_response())
 }
 

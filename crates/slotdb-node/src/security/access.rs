@@ -179,6 +179,8 @@ impl Access {
             Operation::CreateTable { .. }
             | Operation::CreateIndex { .. }
             | Operation::CreatePinnedIndex { .. }
+            | Operation::CreateCoveringIndex { .. }
+            | Operation::SetSchema { .. }
             | Operation::DropTable { .. }
             | Operation::DropIndex { .. } => self.check_level(Permission::Admin, "schema changes"),
             Operation::SetMirror { .. } => self.check_level(Permission::Admin, "changes of the mirror"),

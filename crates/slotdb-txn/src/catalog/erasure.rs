@@ -26,7 +26,8 @@ impl Catalog {
             live_keyspaces: _,
             retention: Retention { history_ms: _, idempotency_key_ms: _ },
             first_writer_day: _,
-            extension: CatalogExtension { cluster_version: _, clock_log: _, v4_purge_position: _, mirror: _ },
+            extension:
+                CatalogExtension { cluster_version: _, clock_log: _, v4_purge_position: _, mirror: _, index_options: _ },
         } = self;
         *purge_position = position.max(*purge_position);
         drops.hash_names(*purge_position);
@@ -66,7 +67,7 @@ impl Table {
     pub fn erase_cursors(&mut self) {
         let Self { indexes, obsolete_keyspaces, name: _, keyspace: _, options: _ } = self;
         obsolete_keyspaces.iter_mut().for_each(|(_, next_key)| *next_key = Bytes::new());
-        for Index { status, name: _, keyspace: _, paths: _, is_unique: _ } in indexes {
+        for Index { status, name: _, keyspace: _, paths: _, is_unique: _, options: _ } in indexes {
             match status {
                 IndexStatus::Scanning { next_key, row_count, is_rebuild: _ } => {
                     (*next_key, *row_count) = (Bytes::new(), 0)

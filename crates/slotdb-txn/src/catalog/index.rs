@@ -1,18 +1,23 @@
 //! Secondary indexes and the encoding of their entries.
 //!
 //! An entry's key is the tuple of the indexed values, followed by the row key unless the index is
-//! unique. Its value is the row key, and it has the row's expiry. Every write of a row rewrites its
+//! unique. Its value names the row (see `encode_entry_value`), and it has the row's expiry. Every write of a row rewrites its
 //! entries, so an entry's version is never older than its row's.
 //!
 //! Only a row with a missing or `null` field is omitted. A field without an order, such as an array,
 //! is the empty byte string in an ordinary index, and is invalid under a unique one.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::log::{StateKey, StoredValue};
-use slotdb_format::model::{IndexBuildInfo, IndexInfo, InvalidInput, Name, Value, encode_entry_key};
+use slotdb_format::model::json::Document;
+use slotdb_format::model::{IndexBuildInfo, IndexInfo, InvalidInput, Name, Value};
 use slotdb_format::time::Timestamp;
+
+use super::index_options::IndexOptions;
 
 /// The two errors of a build. Every token may read them and no purge erases them, so they name no row.
 pub(crate) const DUPLICATE_ERROR: &str = "some rows have the same indexed values";
@@ -26,6 +31,9 @@ pub(crate) struct Index {
     pub paths: Vec<String>,
     pub is_unique: bool,
     pub status: IndexStatus,
+    /// The catalog's extension stores them.
+    #[serde(skip)]
+    pub options: Option<Arc<IndexOptions>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,7 +108,7 @@ impl Index {
 
     /// `None` if the index is ready or its build has failed.
     pub fn to_build_info(&self, table: &Name) -> Option<IndexBuildInfo> {
-        self.get_next_build_key().map(|_| IndexBuildInfo {
+        self.get_next_build_key().filter(|_| !self.is_schema()).map(|_| IndexBuildInfo {
             table: table.clone(),
             index: self.name.clone(),
             is_migration: self.is_rebuilding(),
@@ -115,13 +123,13 @@ impl Index {
             is_unique: self.is_unique,
             is_ready: self.is_ready(),
             build_error: if let IndexStatus::Failed(error) = &self.status { Some(error.clone()) } else { None },
+            included_paths: self.get_included_paths().to_vec(),
         }
     }
 
     /// The key of a row's entry, or `None` if the index omits the row.
     pub fn create_entry_key(&self, row_key: &Bytes, value: &Value) -> Result<Option<StateKey>, InvalidInput> {
-        let key = encode_entry_key(&self.name, &self.paths, self.is_unique, row_key, value)?;
-        Ok(key.map(|key| StateKey { keyspace: self.keyspace, key }))
+        Ok(self.compute_entry(row_key, &mut Document::new(value))?.map(|entry| self.split_entry(entry).0))
     }
 }
 

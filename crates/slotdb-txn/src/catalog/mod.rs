@@ -5,6 +5,7 @@
 
 mod erasure;
 pub(crate) mod index;
+pub(crate) mod index_options;
 mod mirror;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ use slotdb_lsm::RangeTombstones;
 
 use super::keyspace::{CATALOG, RANGE_TOMBSTONES, create_effect, decode_stored_value, get_creation_position};
 use crate::catalog::index::{Index, IndexStatus};
+use crate::catalog::index_options::{INDEX_OPTIONS_KEY, IndexOptionsMap};
 
 /// No name is one of these, because they are not UTF-8.
 pub(super) const DROP_KEY: &[u8] = &[0xFF];
@@ -60,6 +62,7 @@ pub struct CatalogExtension {
     /// The position of the last purge before version 5.
     v4_purge_position: Position,
     mirror: mirror::MirrorState,
+    index_options: IndexOptionsMap,
 }
 
 /// The layout of a catalog in a checkpoint. The position is the last purge's.
@@ -149,6 +152,9 @@ impl Catalog {
 
     pub fn set_extension(&mut self, extension: CatalogExtension) {
         self.extension = extension;
+        if !self.extension.index_options.is_empty() {
+            self.tables.clone().values().for_each(|table| self.replace_table(Table::clone(table)));
+        }
     }
 
     /// How long history stays readable, if an operator has set it.
@@ -210,7 +216,9 @@ impl Catalog {
         let describe_table = |table: &Table| TableInfo {
             name: table.name.clone(),
             options: table.options.into(),
-            indexes: table.indexes.iter().map(Index::to_info).collect(),
+            indexes: table.indexes.iter().filter(|index| !index.is_schema()).map(Index::to_info).collect(),
+            declared_fields: table.get_declared_fields().to_vec(),
+            pending_schema: table.get_pending_schema(),
         };
         self.iter_tables().map(describe_table).collect()
     }
@@ -235,15 +243,27 @@ impl Catalog {
             }
             (CATALOG, CLOCK_LOG_KEY, Some(value)) => self.extension.clock_log = decode_stored_value(value),
             (CATALOG, mirror::MIRROR_KEY, Some(value)) => self.extension.mirror.setting = decode_stored_value(value),
+            (CATALOG, INDEX_OPTIONS_KEY, Some(value)) => {
+                let (keyspace, options) = decode_stored_value(value);
+                Arc::make_mut(&mut self.extension.index_options).insert(keyspace, options);
+            }
             (CATALOG, DROP_KEY, Some(value)) => {
                 let (name, position): (Name, _) = decode_stored_value(value);
                 if let Some(table) = self.remove_table(&name) {
+                    self.remove_index_options(&table);
                     self.drops.record_drop(name, TableDrop { position, was_direct: table.options.direct });
                 }
             }
-            (CATALOG, _, Some(value)) => self.insert_table(Arc::new(decode_stored_value(value))),
+            (CATALOG, _, Some(value)) => self.replace_table(decode_stored_value(value)),
             _ => {}
         }
+    }
+
+    fn replace_table(&mut self, mut table: Table) {
+        self.attach_index_options(&mut table);
+        let old_table = self.tables.get(&table.name).cloned();
+        self.insert_table(Arc::new(table));
+        old_table.into_iter().for_each(|old_table| self.remove_index_options(&old_table));
     }
 
     fn insert_table(&mut self, table: Arc<Table>) {

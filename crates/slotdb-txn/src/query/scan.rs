@@ -5,7 +5,7 @@ use slotdb_format::block::{Record, RowBlock};
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::{MAX_PAGE_BYTES, MAX_PAGE_ROWS};
 use slotdb_format::log::StateKey;
-use slotdb_format::model::{Insert, InvalidInput, Query, Row};
+use slotdb_format::model::{Insert, InvalidInput, Query, Selection};
 use slotdb_format::wire::{EncodedPage, Refusal, RequestError};
 use slotdb_lsm::table::ReadPriority;
 use slotdb_lsm::{BaseReader, HeaderReader, LoadError, ScanRequest, Scanner, break_if, yield_once};
@@ -50,13 +50,19 @@ impl Snapshot {
         if builder.page.counted_rows.is_some() && !builder.reads_values {
             return Box::pin(self.scan_rows(&request, &unfolded_entries, builder, reserve_bytes)).await;
         }
+        if let Some(selection) = selection.as_deref().filter(|selection| index.covers_selection(selection))
+            && let Some(page) =
+                Box::pin(self.scan_included_fields(&request, &unfolded_entries, selection, reserve_bytes)).await?
+        {
+            return Ok(page);
+        }
         let scanner = self.create_merging_scanner(&*self.stack.checkpoint.reader, &request, &unfolded_entries);
         let priority = select_priority(if builder.returns_every_row { request.limit } else { MAX_PAGE_ROWS });
         let reader = RowReader { snapshot: self, unfolded: &unfolded, priority, reserve_bytes };
         Box::pin(scan_index(scanner, (table.keyspace, request.limit), reader, builder)).await
     }
 
-    /// `request` is a range of an index. Each row of the page is an entry, whose value is the key of its row.
+    /// `request` is a range of an index. Each row of the page is an entry; see `Row::get_indexed_key`.
     pub async fn scan_index_entries(&self, request: &ScanRequest) -> Result<EncodedPage, RequestError> {
         self.scan_rows(request, &UnfoldedRecords::new(), PageBuilder::new(None, request.limit), &mut |_| true).await
     }
@@ -85,6 +91,35 @@ impl Snapshot {
         }
         builder.page.remaining = scanner.finish(last_key.as_ref());
         Ok(builder.page)
+    }
+
+    /// Reads no row. `None` if an entry of the page does not include its row's fields.
+    async fn scan_included_fields(
+        &self,
+        request: &ScanRequest,
+        unfolded_entries: &UnfoldedRecords,
+        selection: &Selection,
+        reserve_bytes: ReserveBytes<'_>,
+    ) -> Result<Option<EncodedPage>, RequestError> {
+        let mut scanner = self.create_merging_scanner(&*self.stack.checkpoint.reader, request, unfolded_entries);
+        let (mut builder, mut is_reserved, mut is_covered) =
+            (PageBuilder::new(Some(selection), request.limit), true, true);
+        let visit = |block: &RowBlock, index| {
+            is_reserved = reserve_bytes(builder.page.get_size_bytes() + block.get_encoded_entry(index).len());
+            let entry = block.get_record(index).and_then(|record| record.into_row(block.share_key(index), self.time));
+            match entry.map(|entry| entry.get_included_row()) {
+                Some(Some(row)) => builder.add_row(row),
+                Some(None) => is_covered = false,
+                None => {}
+            }
+            break_if(!is_reserved || !is_covered || builder.is_full())
+        };
+        let last_key = scanner.visit_entries(visit).await?;
+        if !is_reserved {
+            return Err(Refusal::Overloaded.into());
+        }
+        builder.page.remaining = scanner.finish(last_key.as_ref());
+        Ok(is_covered.then_some(builder.page))
     }
 
     /// `unfolded` is merged in as the oldest source.
@@ -165,9 +200,9 @@ async fn scan_index(
         let (mut entry_keys, mut row_keys) = (Vec::new(), Vec::new());
         let visit = |block: &RowBlock, index| {
             let entry = block.get_record(index).and_then(|record| record.into_row(block.share_key(index), time));
-            if let Some(Row { key, value, .. }) = entry {
-                entry_keys.push(key);
-                row_keys.push(StateKey { keyspace, key: value.as_bytes().clone() });
+            if let Some(entry) = entry {
+                row_keys.push(StateKey { keyspace, key: entry.get_indexed_key() });
+                entry_keys.push(entry.key);
             }
             break_if(row_keys.len() >= group_size.min(max_read_count - read_count))
         };

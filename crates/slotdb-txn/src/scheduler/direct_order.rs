@@ -179,7 +179,9 @@ fn may_use_direct_table(submission: &Submission, catalog: &Catalog) -> bool {
     !submission.unfolded.is_empty()
         || match &submission.intent.operation {
             Operation::Insert(insert) => may_be_direct(&insert.table),
-            Operation::CreateIndex { table, .. } | Operation::CreatePinnedIndex { table, .. } => may_be_direct(table),
+            Operation::CreateIndex { table, .. }
+            | Operation::CreatePinnedIndex { table, .. }
+            | Operation::CreateCoveringIndex { table, .. } => may_be_direct(table),
             Operation::DropTable { name } => may_be_direct(name),
             Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
                 transaction.checks.iter().any(is_checked) || transaction.mutations.iter().any(is_used)

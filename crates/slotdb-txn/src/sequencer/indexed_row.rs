@@ -4,27 +4,40 @@ use bytes::Bytes;
 use slotdb_format::block::Record;
 use slotdb_format::collections::HashMap;
 use slotdb_format::log::{Effect, LoggedValue, StateKey, StoredValue};
-use slotdb_format::model::InvalidInput;
+use slotdb_format::model::json::Document;
+use slotdb_format::model::{InvalidInput, Value, encode_entry_value};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 
-use crate::catalog::index::{DUPLICATE_ERROR, Index, UNINDEXABLE_ERROR, create_entry_value};
+use crate::catalog::index::{DUPLICATE_ERROR, Index, UNINDEXABLE_ERROR};
 use crate::load::omit_referenced_value;
 
 /// A row that the index does not omit.
 pub(super) struct IndexedRow {
     pub key: StateKey,
     expires_at: Option<Timestamp>,
+    pub entry_value: Value,
     pub entry_key: Result<StateKey, InvalidInput>,
     /// What a unique index has under `entry_key` at the job's snapshot.
     pub stored_entry: Option<StoredValue>,
 }
 
 impl IndexedRow {
-    /// `None` if `stored`, the row under `key`, is a tombstone or `index` omits it.
-    pub fn new(index: &Index, key: StateKey, stored: &StoredValue) -> Option<Self> {
-        let StoredValue::Live { value, .. } = stored else { return None };
-        let entry_key = index.create_entry_key(&key.key, value).transpose()?;
-        Some(Self { key, expires_at: stored.get_expiry(), entry_key, stored_entry: None })
+    /// `None` if `record`, the row under `key`, is a tombstone or `index` omits it.
+    pub fn new(index: &Index, key: StateKey, record: &Record) -> Option<Self> {
+        let StoredValue::Live { value, expires_at } = &record.value else { return None };
+        let entry = index.compute_entry(&key.key, &mut Document::new(value)).transpose()?;
+        let entry = entry.map(|entry| index.split_entry(entry));
+        let fields = entry.as_ref().ok().and_then(|(_, fields)| fields.as_deref());
+        let version = (!is_planted(PlantedBug::ReturnEntryVersion)).then_some(record.version);
+        let entry_value = encode_entry_value(&key.key, fields, version);
+        Some(Self {
+            key,
+            expires_at: *expires_at,
+            entry_value,
+            entry_key: entry.map(|(key, _)| key),
+            stored_entry: None,
+        })
     }
 }
 
@@ -38,7 +51,7 @@ pub(super) fn create_entry_effects(
 ) -> Result<Vec<Effect>, InvalidInput> {
     let mut effects = Vec::with_capacity(rows.len() + 1);
     let mut owners: HashMap<Bytes, Bytes> = HashMap::default();
-    for IndexedRow { key, expires_at, entry_key, stored_entry } in rows {
+    for IndexedRow { key, expires_at, entry_value, entry_key, stored_entry } in rows {
         if get_later_write(&key).is_some() {
             continue;
         }
@@ -57,7 +70,7 @@ pub(super) fn create_entry_effects(
                 return Err(InvalidInput::new(DUPLICATE_ERROR));
             }
         }
-        effects.push(Effect { key: entry_key, value: Some(create_entry_value(&key.key, expires_at)) });
+        effects.push(Effect { key: entry_key, value: Some(StoredValue::Live { value: entry_value, expires_at }) });
     }
     Ok(effects)
 }

@@ -11,7 +11,6 @@ use bytes::Bytes;
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::log::StateKey;
-use slotdb_format::model::encode_document_entry_key;
 use slotdb_format::model::json::{self, Document, EditFailure};
 use slotdb_format::model::{Comparison, InvalidInput, MutationKind, Value};
 
@@ -62,7 +61,7 @@ pub(super) struct ComparisonResult {
 /// The updated value with the index and the sum of each increment, or the index of the mutation that failed.
 pub(super) type EditResult = Result<(Value, Vec<(usize, i64)>), (usize, EditFailure)>;
 
-/// For each maintained index of a table, its keyspace and the key of the row's entry, if it has one.
+/// For each maintained index of a table, its keyspace and the result of [`Index::compute_entry`].
 pub(super) type EntryKeys = Arc<[(KeyspaceId, Result<Option<Bytes>, InvalidInput>)]>;
 
 impl Default for JsonEvaluator {
@@ -188,9 +187,7 @@ impl JsonEvaluator {
         let path_count: usize = table.iter_maintained_indexes().map(|index| index.paths.len()).sum();
         self.spend_bytes(path_count * FIELD_ACCESS_BYTES)?;
         let mut document = self.take_document(value)?;
-        let create_key = |Index { name, keyspace, paths, is_unique, .. }: &Index| {
-            (*keyspace, encode_document_entry_key(name, paths, *is_unique, &key.key, &mut document))
-        };
+        let create_key = |index: &Index| (index.keyspace, index.compute_entry(&key.key, &mut document));
         let keys: EntryKeys = table.iter_maintained_indexes().map(create_key).collect();
         if let Some(memo) = &mut self.memo {
             memo.entry_keys.insert(memo_key, (value.clone(), keys.clone()));

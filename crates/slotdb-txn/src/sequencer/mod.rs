@@ -414,11 +414,15 @@ fn evaluate_intent(view: &mut View<'_, '_>, intent: &Intent) -> Result<Decision,
         Operation::Insert(insert) => insert::evaluate_insert(view, intent.id, insert),
         Operation::CreateTable { name, options } => Decision::from_result(schema::create_table(view, name, *options)),
         Operation::CreateIndex { table, name, paths, is_unique } => {
-            Decision::from_result(schema::create_index(view, table, None, name, paths, *is_unique))
+            Decision::from_result(schema::create_index(view, table, None, name, paths, *is_unique, &[]))
         }
-        Operation::CreatePinnedIndex { table, table_position, name, paths, is_unique } => {
-            Decision::from_result(schema::create_index(view, table, Some(*table_position), name, paths, *is_unique))
-        }
+        Operation::CreatePinnedIndex { table, table_position, name, paths, is_unique } => Decision::from_result(
+            schema::create_index(view, table, Some(*table_position), name, paths, *is_unique, &[]),
+        ),
+        Operation::CreateCoveringIndex { table, table_position, name, paths, included_paths } => Decision::from_result(
+            schema::create_index(view, table, *table_position, name, paths, false, included_paths),
+        ),
+        Operation::SetSchema { table, fields } => Decision::from_result(schema::set_schema(view, table, fields)),
         Operation::DropTable { name } => Decision::from_result(schema::drop_table(view, name)),
         Operation::DropIndex { table, name } => Decision::from_result(schema::drop_index(view, table, name)),
         Operation::Abort => Ok(Outcome::Aborted.into()),

@@ -5,13 +5,13 @@ use slotdb_format::block::Record;
 use slotdb_format::collections::HashMap;
 use slotdb_format::limits::MAX_INTENT_BYTES;
 use slotdb_format::log::{Effect, LoggedValue, StateKey, StoredValue};
-use slotdb_format::model::{FailureReason, InvalidInput};
+use slotdb_format::model::{FailureReason, InvalidInput, encode_entry_value};
 use slotdb_format::time::Timestamp;
 
 use super::json_evaluator::EntryKeys;
 use super::view::{Stop, View};
 use crate::catalog::Table;
-use crate::catalog::index::{Index, create_entry_value};
+use crate::catalog::index::Index;
 use crate::keyspace::{create_effect, create_expiry_key};
 use crate::load::{ValueNeed, omit_referenced_value};
 
@@ -77,8 +77,9 @@ impl RowWrite<'_> {
         [self.old.as_ref().and_then(StoredValue::get_expiry), self.new.as_ref().and_then(StoredValue::get_expiry)]
     }
 
-    fn create_entry_value(&self) -> StoredValue {
-        create_entry_value(&self.key.key, self.new.as_ref().and_then(StoredValue::get_expiry))
+    fn create_entry_value(&self, included_fields: Option<&[u8]>) -> StoredValue {
+        let value = encode_entry_value(&self.key.key, included_fields, None);
+        StoredValue::Live { value, expires_at: self.new.as_ref().and_then(StoredValue::get_expiry) }
     }
 }
 
@@ -156,10 +157,12 @@ fn append_index_effects(
         for (index_number, index) in write.table.iter_maintained_indexes().enumerate() {
             let get_key = |keys: &Option<EntryKeys>| {
                 let key = keys.as_ref().map_or(Ok(None), |keys| keys[index_number].1.clone());
-                key.map(|key| key.map(|key| StateKey { keyspace: index.keyspace, key }))
+                key.map(|entry| entry.map(|entry| index.split_entry(entry)))
             };
             // A row that predates a build may not fit the index; it then has no entry.
-            let (old_key, new_key) = (get_key(&old_keys).ok().flatten(), get_key(&new_keys)?);
+            let old_key = get_key(&old_keys).ok().flatten().map(|(key, _)| key);
+            let (new_key, fields) = get_key(&new_keys)?.map_or((None, None), |(key, fields)| (Some(key), fields));
+            added_bytes += fields.as_ref().map_or(0, Bytes::len);
             added_bytes += new_key.as_ref().map_or(0, |key| key.key.len() + write.key.key.len());
             if index.is_unique {
                 removed.extend(old_key.map(|key| UniqueEntry { write, index, key }));
@@ -168,8 +171,12 @@ fn append_index_effects(
                 // The entry's key ends with the row's, so no other write has it.
                 effects
                     .extend(old_key.filter(|key| Some(key) != new_key.as_ref()).map(|key| Effect { key, value: None }));
-                effects
-                    .extend(new_key.map(|key| Effect { key, value: Some(write.create_entry_value().into_logged()) }));
+                effects.extend(
+                    new_key.map(|key| Effect {
+                        key,
+                        value: Some(write.create_entry_value(fields.as_deref()).into_logged()),
+                    }),
+                );
             }
         }
         check_effect_bytes(added_bytes)?;
@@ -204,7 +211,7 @@ fn append_unique_effects(
             Some(owner) if *owner != write.key.key => continue,
             _ => {}
         }
-        let value = is_added.then(|| write.create_entry_value());
+        let value = is_added.then(|| write.create_entry_value(None));
         *owner = value.as_ref().and_then(|value| get_live_owner(view, value));
         let value = value.map(StoredValue::into_logged);
         match *effect_index {

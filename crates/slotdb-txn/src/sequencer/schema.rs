@@ -1,16 +1,20 @@
 //! Changes to the catalog: tables, indexes and settings. A drop is one entry, whatever the size of what it drops.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::limits::{MAX_INDEXES_PER_TABLE, MAX_TABLES};
+use slotdb_format::limits::{MAX_INDEX_PATHS, MAX_INDEXES_PER_TABLE, MAX_TABLES};
 use slotdb_format::log::{Effect, StateKey, StoredValue};
-use slotdb_format::model::{InvalidInput, Name, TableOptions};
+use slotdb_format::model::{DeclaredField, InvalidInput, Name, TableOptions};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::writer_day::WriterDay;
 use slotdb_lsm::{RangeTombstone, get_successor};
 
 use super::indexed_row::{IndexedRow, create_entry_effects};
 use super::view::{Stop, View};
 use crate::catalog::index::{Index, IndexStatus};
+use crate::catalog::index_options::{IndexOptions, SCHEMA_NAME};
 use crate::catalog::{Catalog, PURGE_KEY, Retention, Table, WRITER_DAY_KEY};
 use crate::erasure::hashing_pass::create_hashing_request;
 use crate::keyspace::{
@@ -91,30 +95,75 @@ pub(super) fn create_index(
     name: &Name,
     paths: &[String],
     is_unique: bool,
+    included_paths: &[String],
 ) -> Result<Vec<Effect>, Stop> {
     let mut table = view.catalog.get_table(table_name)?.clone();
     if creation_position.is_some_and(|position| position != get_creation_position(table.keyspace)) {
         return Err(InvalidInput(format!("table {table_name:?} was dropped and created again meanwhile")).into());
     }
+    let options = IndexOptions::include(paths, included_paths);
+    if options.is_some() {
+        view.catalog.get_cluster_version().require_v5("an index with included fields")?;
+    }
     table.indexes.retain(|index| index.name != *name || !matches!(index.status, IndexStatus::Failed(_)));
     let problem = match table.indexes.iter().find(|index| index.name == *name) {
-        Some(index) if index.paths == paths && index.is_unique == is_unique => return Ok(Vec::new()),
-        Some(index) => format!("it exists with paths {:?} and unique = {}", index.paths, index.is_unique),
+        Some(index)
+            if index.paths == paths && index.is_unique == is_unique && index.get_included_paths() == included_paths =>
+        {
+            return Ok(Vec::new());
+        }
+        Some(index) => {
+            let included = Some(index.get_included_paths()).filter(|paths| !paths.is_empty());
+            let included = included.map(|paths| format!(", including {paths:?},")).unwrap_or_default();
+            format!("it exists with paths {:?}{included} and unique = {}", index.paths, index.is_unique)
+        }
         None if is_unique && table.options.direct => "a direct table cannot have a unique index".to_owned(),
-        None if table.indexes.len() >= MAX_INDEXES_PER_TABLE => {
+        None if table.indexes.iter().filter(|index| !index.is_schema()).count() >= MAX_INDEXES_PER_TABLE => {
             format!("the table has the limit of {MAX_INDEXES_PER_TABLE} indexes")
         }
-        None => {
-            let (keyspace, status) = (
-                allocate_keyspace(view.position),
-                IndexStatus::Scanning { next_key: Bytes::new(), row_count: 0, is_rebuild: false },
-            );
-            let index_number = table.indexes.len();
-            table.indexes.push(Index { name: name.clone(), keyspace, paths: paths.to_vec(), is_unique, status });
-            return Ok(start_build(view, table, index_number)?);
-        }
+        None => return Ok(add_index(view, table, name.clone(), paths.to_vec(), is_unique, options)?),
     };
     Err(InvalidInput(format!("cannot create index {name:?} of table {:?}: {problem}", table.name)).into())
+}
+
+/// Starts the check of the existing rows, and cancels an earlier one. Until it ends, a write must fit both schemas.
+pub(super) fn set_schema(view: &mut View<'_, '_>, name: &Name, fields: &[DeclaredField]) -> Result<Vec<Effect>, Stop> {
+    view.catalog.get_cluster_version().require_v5("a schema")?;
+    let mut table = view.catalog.get_table(name)?.clone();
+    if table.options.direct && !fields.is_empty() {
+        // Its inserts are acknowledged before they are evaluated.
+        return Err(InvalidInput(format!("table {name:?} is direct, so it cannot have a schema")).into());
+    }
+    if table.get_pending_schema().is_some_and(|pending| pending.fields == fields && !pending.has_failed) {
+        return Ok(Vec::new());
+    }
+    table.indexes.retain(|index| !index.is_schema() || index.is_ready() && !fields.is_empty());
+    if table.get_declared_fields() == fields {
+        return Ok(vec![table.to_effect()]);
+    }
+    let paths = fields.iter().map(|field| field.path.clone()).collect();
+    Ok(add_index(view, table, SCHEMA_NAME.into(), paths, false, Some(IndexOptions::Schema(fields.to_vec())))?)
+}
+
+fn add_index(
+    view: &mut View<'_, '_>,
+    mut table: Table,
+    name: Name,
+    paths: Vec<String>,
+    is_unique: bool,
+    options: Option<IndexOptions>,
+) -> Result<Vec<Effect>, Deferred> {
+    let (keyspace, options) = (allocate_keyspace(view.position), options.map(Arc::new));
+    let status = IndexStatus::Scanning { next_key: Bytes::new(), row_count: 0, is_rebuild: false };
+    let index = Index { name, keyspace, paths, is_unique, status, options };
+    let (options_effect, index_number) = (index.create_options_effect(), table.indexes.len());
+    let skips_rows = index.is_schema() && is_planted(PlantedBug::SkipSchemaCheck);
+    table.indexes.push(index);
+    let effects = match skips_rows {
+        true => create_status_effects(view.catalog, table, index_number, IndexStatus::Ready, view.position),
+        false => start_build(view, table, index_number)?,
+    };
+    Ok(options_effect.into_iter().chain(effects).collect())
 }
 
 /// Indexes the first rows of `table`.
@@ -125,7 +174,7 @@ fn start_build(view: &mut View<'_, '_>, table: Table, index_number: usize) -> Re
     let (mut is_complete, mut rows, mut step_bytes) = (run.last_key.is_none(), Vec::new(), 0);
     let (mut row_count, mut next_key, mut load_result) = (0, Bytes::new(), Ok(()));
     for (key, record) in run.into_present_records() {
-        step_bytes += key.len() + record.value.get_value_bytes() * index.paths.len();
+        step_bytes += key.len() + record.value.get_value_bytes() * index.paths.len().min(MAX_INDEX_PATHS);
         if step_bytes > MAX_FIRST_STEP_BYTES {
             is_complete = false;
             break;
@@ -145,7 +194,7 @@ fn start_build(view: &mut View<'_, '_>, table: Table, index_number: usize) -> Re
             next_key = get_successor(&key);
         }
         row_count += 1;
-        rows.extend(IndexedRow::new(index, row_key, &record.value));
+        rows.extend(IndexedRow::new(index, row_key, &record));
     }
     load_result?;
     let (mut effects, status) = match create_entry_effects(index, rows, view.time, |_| None) {
@@ -167,6 +216,10 @@ pub(super) fn create_status_effects(
     let index = &mut table.indexes[index_number];
     let failed_keyspaces = matches!(status, IndexStatus::Failed(_)).then(|| vec![index.keyspace]);
     index.status = status;
+    if index.is_schema() && index.is_ready() {
+        let keyspace = index.keyspace;
+        table.indexes.retain(|index| !index.is_schema() || index.keyspace == keyspace);
+    }
     let tombstones = failed_keyspaces.into_iter().flat_map(|keyspaces| delete_keyspaces(catalog, keyspaces, position));
     tombstones.chain([table.to_effect()]).collect()
 }

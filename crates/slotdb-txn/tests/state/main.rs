@@ -9,6 +9,7 @@ mod expiry;
 mod fields;
 mod harness;
 mod hashed_keys;
+mod index_options;
 mod indexes;
 mod model;
 mod prepared;

@@ -2,6 +2,7 @@
 
 pub(crate) mod cursor;
 mod database;
+mod declared_fields;
 #[cfg(feature = "embedded")]
 mod embedded;
 mod index_violations;
@@ -12,6 +13,7 @@ mod read;
 mod scan;
 mod schema;
 mod serializable;
+pub(crate) mod subscriptions;
 mod transaction;
 mod update;
 mod view;

@@ -13,8 +13,8 @@ use crate::{
 };
 
 /// The interval between checks of an index doubles from the first to the second.
-const MIN_INDEX_POLL_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_INDEX_POLL_INTERVAL: Duration = Duration::from_millis(16);
+pub(super) const MIN_INDEX_POLL_INTERVAL: Duration = Duration::from_millis(1);
+pub(super) const MAX_INDEX_POLL_INTERVAL: Duration = Duration::from_millis(16);
 
 /// The most duplicated values, and the most rows of each, in the error of a failed build.
 const MAX_LISTED_VIOLATIONS: usize = 20;
@@ -26,6 +26,7 @@ pub struct IndexDefinition {
     name: Name,
     paths: Vec<String>,
     is_unique: bool,
+    included_paths: Vec<String>,
     table_position: Option<Position>,
 }
 
@@ -33,11 +34,16 @@ impl IndexDefinition {
     /// `paths` are dot-separated; the index's keys are the tuples of those fields.
     pub fn new(name: &str, paths: impl IntoIterator<Item = impl Into<String>>) -> Self {
         let paths = paths.into_iter().map(Into::into).collect();
-        Self { name: name.into(), paths, is_unique: false, table_position: None }
+        Self { name: name.into(), paths, is_unique: false, included_paths: Vec::new(), table_position: None }
     }
 
     pub fn unique(self) -> Self {
         Self { is_unique: true, ..self }
+    }
+
+    /// Stores these fields in the index too. A scan that selects and filters only them and the indexed ones reads no row.
+    pub fn include(self, paths: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self { included_paths: paths.into_iter().map(Into::into).collect(), ..self }
     }
 
     /// Makes the creation invalid unless the table was created at `table_position`.
@@ -59,10 +65,20 @@ impl Database {
     /// The error of a failed build lists the first results of [`Self::find_index_violations`].
     /// The call is invalid too if the index is dropped meanwhile, or replaced by one with another definition.
     pub async fn create_index(&self, table: &str, index: IndexDefinition) -> Result<()> {
-        let IndexDefinition { name, paths, is_unique, table_position } = index;
+        let IndexDefinition { name, paths, is_unique, included_paths, table_position } = index;
+        if !included_paths.is_empty() {
+            if is_unique {
+                return Err(InvalidInput::new("a unique index cannot include fields").into());
+            }
+            self.require_cluster_version("an index with included fields").await?;
+        }
         let operation = {
             let (table, name, paths) = (table.into(), name.clone(), paths.clone());
             match table_position {
+                _ if !included_paths.is_empty() => {
+                    let included_paths = included_paths.clone();
+                    Operation::CreateCoveringIndex { table, table_position, name, paths, included_paths }
+                }
                 Some(table_position) => Operation::CreatePinnedIndex { table, table_position, name, paths, is_unique },
                 None => Operation::CreateIndex { table, name, paths, is_unique },
             }
@@ -78,7 +94,10 @@ impl Database {
         let mut interval = MIN_INDEX_POLL_INTERVAL;
         loop {
             let index = database.find_index(table, &name).await.map_err(convert_error)?;
-            let Some(index) = index.filter(|index| index.paths == paths && index.is_unique == is_unique) else {
+            let is_same = |index: &IndexInfo| {
+                index.paths == paths && index.is_unique == is_unique && index.included_paths == included_paths
+            };
+            let Some(index) = index.filter(is_same) else {
                 let message = format!("index {name:?} of table {table:?} was dropped or replaced after its creation");
                 return Err(InvalidInput(message).into());
             };
@@ -153,7 +172,15 @@ impl Database {
     /// Gives up the history before `position`, or before now, and returns that position. The values that were deleted or
     /// overwritten up to it are erased once [`RetentionStatus::erased_position`] has reached it.
     /// It is invalid until an upgraded cluster has reached cluster version 5, and is refused while a mirror does not follow.
+    /// It waits up to the timeout until every subscription has acknowledged its changes up to that position, and is
+    /// invalid otherwise.
     pub async fn start_purge(&self, position: Option<Position>) -> Result<Position> {
+        self.check_purge(position).await?;
+        self.force_purge(self.advance_subscriptions(position).await?).await
+    }
+
+    /// As [`Self::start_purge`], although a subscription may then be unable to continue.
+    pub async fn force_purge(&self, position: Option<Position>) -> Result<Position> {
         self.check_purge(position).await?;
         self.require_current_mirror().await?;
         let own_position = self.change_schema(Operation::Purge { position }).await?;
@@ -205,7 +232,13 @@ impl Database {
         Ok(self.commit_schema_change(operation).await?.position)
     }
 
-    async fn commit_schema_change(&self, operation: Operation) -> Result<Verdict> {
+    /// A leader of release 0.4.0 could not decode the operation.
+    pub(super) async fn require_cluster_version(&self, feature: &str) -> Result<()> {
+        let is_current = self.get_status().await?.cluster_version >= ClusterVersion::V5.to_number();
+        Ok(if is_current { ClusterVersion::V5 } else { ClusterVersion::V4 }.require_v5(feature)?)
+    }
+
+    pub(super) async fn commit_schema_change(&self, operation: Operation) -> Result<Verdict> {
         match self.commit_operation(operation).await? {
             verdict if verdict.is_committed() => Ok(verdict),
             verdict => Err(InvalidInput(format!("the change was not applied: {:?}", verdict.outcome)).into()),

@@ -19,6 +19,7 @@ type Evaluation<T = ()> = Result<T, Outcome>;
 #[derive(Debug, Default)]
 pub struct Evaluator {
     pub tables: Tables,
+    pub schemas: super::schemas::Schemas,
     pub cluster_version: ClusterVersion,
     /// The first use of each idempotency key: its transaction, unless the key was resolved, and its verdict.
     first_uses: BTreeMap<String, (Option<Transaction>, Verdict)>,
@@ -53,6 +54,17 @@ impl Evaluator {
             Operation::CreateIndex { table, name, paths, is_unique } => self
                 .get_table(table)
                 .map(|table| drop(table.indexes.insert(name.clone(), (paths[0].clone(), *is_unique)))),
+            Operation::CreateCoveringIndex { .. } | Operation::SetSchema { .. }
+                if self.cluster_version < ClusterVersion::V5 =>
+            {
+                Err(create_invalid_outcome())
+            }
+            Operation::CreateCoveringIndex { table, name, paths, .. } => {
+                self.get_table(table).map(|table| drop(table.indexes.insert(name.clone(), (paths[0].clone(), false))))
+            }
+            Operation::SetSchema { table, fields } => {
+                self.get_table(table).map(drop).map(|()| self.schemas.requested = Some((table.clone(), fields.clone())))
+            }
             Operation::SetRetention { idempotency_key_ms, .. } => {
                 self.key_retention_ms = self.key_retention_ms.into_iter().chain(*idempotency_key_ms).min();
                 Ok(())
@@ -319,6 +331,12 @@ impl Evaluator {
     }
 
     fn commit_writes(&mut self, writes: Writes) -> Evaluation {
+        let misfits = |(table, _, row): &(Name, Key, Option<Row>)| {
+            row.as_ref().is_some_and(|row| !self.schemas.admits_row(table, row))
+        };
+        if writes.iter().any(misfits) {
+            return Err(create_invalid_outcome());
+        }
         (0..writes.len()).try_for_each(|index| self.check_uniqueness(&writes, index))?;
         let position = self.tables.get_position();
         for (table, key, row) in writes {

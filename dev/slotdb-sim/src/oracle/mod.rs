@@ -14,6 +14,7 @@ mod races;
 mod reads;
 mod rejections;
 mod replay;
+mod schemas;
 mod selection;
 mod statistics;
 mod tables;
@@ -314,6 +315,7 @@ impl Oracle {
                 self.evaluator.cluster_version = ClusterVersion::LATEST;
             }
             entry.origin.iter().try_for_each(|origin| self.apply_origin(position, origin, entry.effects.is_empty()))?;
+            self.evaluator.schemas.apply_effects(&entry.effects, &self.evaluator.tables)?;
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ mod allocations;
 mod drops;
 mod large_values;
 mod operations;
+mod refunds;
 mod schema;
 
 use std::collections::VecDeque;
@@ -75,6 +76,8 @@ pub struct Workload {
     has_large_values: bool,
     /// The share of the operations that use the table which is dropped.
     basket_share: f64,
+    /// The share of the operations that use the table with a schema and included fields.
+    refund_share: f64,
     has_allocations: bool,
     /// No new operation starts.
     pub is_stopped: bool,
@@ -86,7 +89,7 @@ impl Workload {
     }
 
     /// The random workload of a scenario. For one `seed` in 20 it also writes rows up to the size limit,
-    /// for one in 5 it also drops a table, and for two in 7 it also allocates.
+    /// for one in 5 it also drops a table, for one in 13 it also sets schemas, and for two in 7 it also allocates.
     pub fn from_seed(seed: u64) -> Self {
         let has_allocations = seed % 7 >= 5;
         let venue = allocations::create_venue().into_iter().filter(|_| has_allocations);
@@ -94,6 +97,7 @@ impl Workload {
             script: create_schema().into_iter().chain(venue).collect(),
             has_allocations,
             has_large_values: seed % 20 == 6,
+            refund_share: if seed % 13 == 9 { 0.4 } else { 0.0 },
             basket_share: if seed % 5 == 3 { 0.3 } else { 0.0 },
             ..Self::new_random()
         }
@@ -113,6 +117,7 @@ impl Workload {
             is_watching: false,
             has_large_values: false,
             basket_share: 0.0,
+            refund_share: 0.0,
             has_allocations: false,
             is_stopped: true,
         }
@@ -144,6 +149,9 @@ impl Workload {
         }
         if self.basket_share > 0.0 && random.draw_bool(self.basket_share) {
             return Some(drops::draw_basket_operation(last_position, random));
+        }
+        if self.refund_share > 0.0 && random.draw_bool(self.refund_share) {
+            return Some(refunds::draw_refund_operation(last_position, random));
         }
         if self.has_allocations && random.draw_bool(0.35) {
             return Some(allocations::draw_allocation_operation(random));

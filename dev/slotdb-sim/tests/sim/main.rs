@@ -30,6 +30,7 @@ mod planted_progress_bugs;
 mod request_faults;
 mod retirement;
 mod scenarios;
+mod schemas;
 mod seed_runner;
 mod seeds;
 mod segment_model;

@@ -122,10 +122,10 @@ async fn copy_table(source: &Source, destination: &Destination<'_>, concurrency:
         progress.inc(row_count);
     }
     // After the rows, so that no batch can pass the limit on the size of its index entries.
-    for IndexInfo { name, paths, is_unique, is_ready, .. } in
+    for IndexInfo { name, paths, is_unique, is_ready, included_paths, .. } in
         source.table.indexes.iter().filter(|index| index.build_error.is_none())
     {
-        let index = IndexDefinition::new(name, paths);
+        let index = IndexDefinition::new(name, paths).include(included_paths);
         let index = if *is_unique { index.unique() } else { index };
         match destination.table.create_index(index).await? {
             Ok(()) => summary.index_count += 1,
@@ -134,6 +134,10 @@ async fn copy_table(source: &Source, destination: &Destination<'_>, concurrency:
             }
             Err(error) => return Err(Error::from(error).into()),
         }
+    }
+    if !source.table.declared_fields.is_empty() {
+        destination.table.verify_identity().await?;
+        database.set_schema(destination.table.name, source.table.declared_fields.clone()).await?;
     }
     destination.table.verify_identity().await?;
     Ok(summary)

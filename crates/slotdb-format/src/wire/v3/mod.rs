@@ -9,10 +9,12 @@
 //! | `CreatePinnedIndex` | A position in the table's name |
 //! | `CreditLimits` | The limit of bulk writes, for all |
 //! | `PurgeCheck` | A listing of no conflicts |
-//! | The `selection` of a scan, the `fields` of a watch, the `code` of a denial, the `cluster_version` of a status, the `watches` and `jobs` of the statistics | Absent |
+//! | The `selection` of a scan, the `fields` of a watch, the `code` of a denial, the `cluster_version` of a status, the `watches` and `jobs` of the statistics, schemas, included fields | Absent |
 //! | `WrittenHeads`, `IsCommitted`, `SplitKeys`, `WatchNodes`, `CloseWatch`, `SetApplicationName` | Absent |
 //! | `OpenWatch` | A `Read`, whose only response ends it |
 //! | `WatchProgress` | A get of no keys |
+
+mod tables;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -27,7 +29,7 @@ use crate::cluster_version::ClusterVersion;
 use crate::codec::{DecodeError, append_value, decode_value, encode_value, get_encoded_size, take_value};
 use crate::ids::{IntentId, Position, RequestId};
 use crate::model::{
-    Consistency, Intent, KeyRange, Name, Outcome, Query, QueryResult, ReadRequest, Route, Submission, Verdict,
+    Consistency, Intent, KeyRange, Name, Outcome, Query, QueryResult, ReadRequest, ReadResponse, Route, Submission, Verdict,
     WatchQuery,
 };
 use crate::time::Timestamp;
@@ -43,6 +45,7 @@ const READ_RESPONSE_TAG: u32 = 3;
 const STATUS_RESPONSE_TAG: u32 = 4;
 const STATISTICS_RESPONSE_TAG: u32 = 10;
 const RESULT_OK_TAG: u32 = 0;
+const TABLES_TAG: u32 = 2;
 const PURGE_CHECK_TAG: u32 = 13;
 const RESULT_ERROR_TAG: u32 = 1;
 /// Of `RequestError::Refused` and `Refusal::PermissionDenied`.
@@ -110,6 +113,9 @@ impl NodeAdapter {
             ClientResponse::CreditLimits(limits) => {
                 Some(encode_value(&ClientResponse::CreditLimit(limits.bulk as u64)))
             }
+            ClientResponse::Read { result: Ok(ReadResponse { result: QueryResult::Tables(_), .. }), .. } => {
+                self.convert_read_response(&encode_value(response))
+            }
             ClientResponse::Status { status, .. } => {
                 Some(remove_suffix(encode_value(response), &status.cluster_version))
             }
@@ -130,6 +136,9 @@ impl NodeAdapter {
 
     /// As [`Self::encode_response`], for the encoding of a read's response.
     pub fn convert_read_response(&self, body: &[u8]) -> Option<Vec<u8>> {
+        if let Some((head, fields)) = split_tables_response(body) {
+            return tables::convert_tables(head, fields);
+        }
         let ((_, _, RESULT_OK_TAG, _, _, PURGE_CHECK_TAG), _) =
             take_value::<(u32, RequestId, u32, Position, Timestamp, u32)>(body).ok()?
         else {
@@ -216,6 +225,9 @@ impl ClientAdapter {
 
     /// As [`decode_client_response`].
     pub fn decode_response(&self, body: &[u8]) -> Result<ClientResponse, DecodeError> {
+        if let Some((head, fields)) = split_tables_response(body) {
+            return decode_value(&tables::restore_tables(head, fields)?);
+        }
         let error = match take_value(body)? {
             (STATUS_RESPONSE_TAG, _) => {
                 return decode_value(&append_value(&ClusterVersion::V4.to_number(), body.to_vec()));
@@ -260,6 +272,14 @@ fn find_selection_offset(body: &[u8]) -> Option<usize> {
         _ => return None,
     };
     Some(body.len() - rest.len())
+}
+
+/// The bytes before the tables of a response that lists them, and the rest.
+fn split_tables_response(body: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (READ_RESPONSE_TAG, fields) = take_value(body).ok()? else { return None };
+    let ((_, RESULT_OK_TAG), fields) = take_value::<(RequestId, u32)>(fields).ok()? else { return None };
+    let ((_, _, TABLES_TAG), fields) = take_value::<(Position, Timestamp, u32)>(fields).ok()? else { return None };
+    Some(body.split_at(body.len() - fields.len()))
 }
 
 /// `bytes` ends with the encoding of `last_field`.

@@ -160,3 +160,29 @@ fn watch_and_statistics_lose_only_their_new_fields() {
     let body = node.encode_response(&ClientResponse::Statistics { request_id, statistics }).unwrap();
     assert_eq!(client.decode_response(&body).unwrap(), expected);
 }
+
+#[test]
+fn listing_of_tables_has_no_schemas_and_no_included_fields() {
+    use crate::model::{DeclaredField, FieldType, IndexInfo, TableInfo, TableOptions};
+    let create_response = |included_paths, declared_fields| {
+        let (name, paths) = ("i".into(), vec!["p".to_owned()]);
+        let indexes =
+            vec![IndexInfo { name, paths, is_unique: false, is_ready: true, build_error: None, included_paths }];
+        let table = TableInfo {
+            name: "t".into(),
+            options: TableOptions::default(),
+            indexes,
+            declared_fields,
+            pending_schema: None,
+        };
+        let response =
+            ReadResponse { position: Position(2), time: Timestamp(3), result: QueryResult::Tables(vec![table]) };
+        ClientResponse::Read { request_id: RequestId(1), result: Ok(response) }
+    };
+    let response = create_response(vec!["q".to_owned()], vec![DeclaredField::required("p", FieldType::Integer)]);
+    let tables = vec![("t", false, vec![("i", vec!["p"], false, true, None::<()>)])];
+    let body = encode_value(&(3u8, 1u8, 0u8, 2u8, Timestamp(3), 2u8, tables));
+    assert_eq!(NodeAdapter::default().encode_response(&response), Some(body.clone()));
+    assert_eq!(NodeAdapter::default().convert_read_response(&encode_value(&response)), Some(body.clone()));
+    assert_eq!(ClientAdapter::default().decode_response(&body).unwrap(), create_response(Vec::new(), Vec::new()));
+}

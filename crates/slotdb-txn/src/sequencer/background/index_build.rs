@@ -4,7 +4,7 @@
 //! step skips the rows that have been written since. Adding an entry twice is harmless.
 
 use bytes::Bytes;
-use slotdb_format::block::{Record, RowBlock};
+use slotdb_format::block::RowBlock;
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::log::{StateKey, StoredValue};
 use slotdb_format::model::KeyRange;
@@ -107,7 +107,8 @@ async fn prepare_chunks(snapshot: Snapshot, index: Index, start: StateKey) -> Re
         let (mut rows, mut row_count, mut last_row_key) = (Vec::new(), 0, None);
         let visit = |block: &RowBlock, row_index| {
             budget.add_read_bytes(ROW_OVERHEAD_BYTES);
-            if let Some(Record { value, .. }) = block.get_record(row_index) {
+            if let Some(record) = block.get_record(row_index) {
+                let value = &record.value;
                 row_count += 1;
                 budget.add_read_bytes(value.get_value_bytes() * index.paths.len());
                 // A shared key would keep the block, with its values, in memory.
@@ -115,8 +116,11 @@ async fn prepare_chunks(snapshot: Snapshot, index: Index, start: StateKey) -> Re
                 if matches!(value, StoredValue::Live { .. }) {
                     last_row_key = Some(key.clone());
                 }
-                if let Some(row) = IndexedRow::new(&index, key, &value) {
-                    budget.add_effects(1, row.key.key.len() + row.entry_key.as_ref().map_or(0, |key| key.key.len()));
+                if let Some(row) = IndexedRow::new(&index, key, &record) {
+                    budget.add_effects(
+                        1,
+                        row.entry_value.as_bytes().len() + row.entry_key.as_ref().map_or(0, |key| key.key.len()),
+                    );
                     rows.push(row);
                 }
             }
