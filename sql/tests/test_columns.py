@@ -130,3 +130,10 @@ def test_text_is_not_rounded_to_compare_it_with_a_number(fetch_rows, create_tabl
             fetch_rows(f"SELECT {expression} FROM (SELECT _value->>'price' AS t FROM {table})")
     with pytest.raises(psycopg.NotSupportedError, match="cast them"):
         fetch_rows(f"SELECT 1 FROM (SELECT _value->>'price' AS t FROM {table}) a JOIN (SELECT 1.5 AS t) b USING (t)")
+
+
+def test_declared_fields_are_columns_of_their_types(fetch_rows, create_table, cluster):
+    table = create_table(create_refunds({"cents": 1, "price": 1.005, "note": "rare"}), indexes=[["cents"]])
+    cluster.run_command("set-schema", table, "cents:decimal(1)", "price:decimal(3)", "note:string?", "tax:integer?")
+    query = f"SELECT sum(price), max(note), max(tax), min(cents) / 2 FROM {table}"
+    assert fetch_rows(query) == [(Decimal("44.505"), "rare", None, Decimal("0.5"))]

@@ -133,3 +133,11 @@ def test_a_count_has_only_live_rows_and_obeys_a_limit(fetch_rows, create_table, 
     assert fetch_rows(f"SELECT count(*) FROM {table}") == [(99,)]
     assert fetch_rows(f"SELECT count(*) FROM (SELECT 1 FROM {table} LIMIT 7 OFFSET 95)") == [(4,)]
     assert fetch_rows(f"SELECT 1 FROM {table} LIMIT 2") == [(1,), (1,)]
+
+
+def test_an_index_that_includes_the_columns_serves_one_bound(fetch_rows, create_table, cluster):
+    table = create_table({key: {"event": -key, "cents": key, "fee": key} for key in range(5)})
+    cluster.run_command("create-index", table, "by_event", "event", "--include=cents")
+    # The order shows which keyspace was read.
+    assert fetch_rows(f"SELECT _key1, cents FROM {table} WHERE event < -2") == [(4, 4), (3, 3)]
+    assert fetch_rows(f"SELECT _key1, fee FROM {table} WHERE event < -2") == [(3, 3), (4, 4)]

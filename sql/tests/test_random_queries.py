@@ -253,7 +253,7 @@ class QueryGenerator:
             items[-1] = self.create_subquery(scope, types[-1])
         items = ", ".join(f"{item} AS c{index}" for index, item in enumerate(items))
         order = f" ORDER BY {self.create_order(f'c{index}' for index in range(len(types)))}"
-        limit = f" ORDER BY {self.create_order(positions)} LIMIT {self.choose([0, 1, 3, 5, '3 OFFSET 2'])}"
+        limit = f" ORDER BY {self.create_order(positions)} LIMIT {self.choose([0, 1, 5, '3 OFFSET 2'])}"
         distinct, tail = self.choose(
             [("", "")] * 5 + [("DISTINCT ", ""), ("", limit), ("DISTINCT ", limit), ("DISTINCT ON (c0) ", order)]
         )
@@ -262,6 +262,7 @@ class QueryGenerator:
     def create_statement(self):
         types = self.random.choices(KEY_TYPES, k=self.choose([1, 2, 3]))
         order = self.create_order(f"c{index}" for index in range(len(types)))
+        order += self.choose(["", "", " LIMIT 2", " LIMIT 2 OFFSET 1"])
         return (
             f"WITH result AS ({self.create_query(types, self.choose([1, 1, 2]))}) SELECT * FROM result ORDER BY {order}"
         )

@@ -93,8 +93,12 @@ impl DatabaseCall {
                 let fields = fields.iter().map(|(path, type_text)| slotdb::DeclaredField::parse(path, type_text));
                 database.set_schema(&table, fields.collect::<Result<Vec<_>, _>>()?).await.and_then(encode_json)
             }
-            Self::OpenSubscription { name, tables, start } => encode_json(database.open_subscription(&name, tables, start).await?),
-            Self::AcknowledgeSubscription { name, position } => database.acknowledge_subscription(&name, position).await.and_then(encode_json),
+            Self::OpenSubscription { name, tables, start } => {
+                encode_json(database.open_subscription(&name, tables, start).await?)
+            }
+            Self::AcknowledgeSubscription { name, position } => {
+                database.acknowledge_subscription(&name, position).await.and_then(encode_json)
+            }
             Self::DropSubscription { name } => database.drop_subscription(&name).await.and_then(encode_json),
             Self::ListSubscriptions => encode_json(database.list_subscriptions().await?),
             Self::DropTable { table } => encode_json(database.drop_table(&table).await?),

@@ -84,7 +84,7 @@ test("a value is copied when it is added, and large numbers keep their type", as
   const past = await database.withOptions({ consistency: { atPosition: position } }).get("rows", 1);
   assert.deepEqual([past?.value, typeof past?.expiresAtMs], [{ ...value, count: 1 }, "number"]);
   assert.equal((await database.get("rows", 1))?.expiresAtMs, null);
-  assert.deepEqual(await database.listTables(), [{ name: "rows", direct: false, indexes: [] }]);
+  assert.deepEqual(await database.listTables(), [{ name: "rows", direct: false, indexes: [], declaredFields: {} }]);
 });
 
 test("a scan of several pages is one result, and every kind of row has the same fields", async (context) => {
@@ -307,4 +307,19 @@ test("the retention is read as it was set", async (context) => {
   const { database } = await startDatabase(context);
   await database.setRetention({ historyMs: 60_000 });
   assert.equal((await database.getRetention()).history_ms, 60_000);
+});
+
+test("a schema, included fields and a subscription are listed", async (context) => {
+  const { database } = await startDatabase(context);
+  await database.setSchema("rows", { cents: "integer" });
+  await database.createIndex("rows", "by_event", ["event"], { include: ["cents"] });
+  await assert.rejects(database.insert("rows", 1, { cents: "9800" }), /must have the type integer/);
+  const [table] = await database.listTables();
+  assert.deepEqual([table?.declaredFields, table?.indexes[0]?.includedPaths], [{ cents: "integer" }, ["cents"]]);
+  await database.openSubscription("feed", ["rows"]);
+  const { position } = await database.transaction().put("rows", 1, { cents: 9800 }).commit();
+  await database.acknowledgeSubscription("feed", position);
+  const expected = { name: "feed", tables: ["rows"], position, lagMs: 0, error: null };
+  assert.deepEqual(await database.listSubscriptions(), [expected]);
+  await database.dropSubscription("feed");
 });

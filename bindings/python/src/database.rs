@@ -216,7 +216,14 @@ impl Database {
         self.create_operation(|database| async move { database.create_table(&table, TableOptions { direct }).await })
     }
 
-    fn create_index(&self, table: String, name: &str, paths: Vec<String>, unique: bool, include: Vec<String>) -> Operation {
+    fn create_index(
+        &self,
+        table: String,
+        name: &str,
+        paths: Vec<String>,
+        unique: bool,
+        include: Vec<String>,
+    ) -> Operation {
         let index = IndexDefinition::new(name, paths).include(include);
         let index = if unique { index.unique() } else { index };
         self.create_operation(|database| async move { database.create_index(&table, index).await })
@@ -229,7 +236,12 @@ impl Database {
         })
     }
 
-    fn open_subscription(&self, name: String, tables: Vec<String>, start: Option<&Bound<'_, PyAny>>) -> PyResult<Operation> {
+    fn open_subscription(
+        &self,
+        name: String,
+        tables: Vec<String>,
+        start: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Operation> {
         let start = start.map(|start| parse_unsigned("start", start).map(Position)).transpose()?;
         Ok(self.create_operation(|database| async move { database.open_subscription(&name, tables, start).await }))
     }

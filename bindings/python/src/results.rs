@@ -8,8 +8,8 @@ use slotdb::json::{JsonFailedCheck, JsonPage, JsonVerdict, encode_range_token};
 use slotdb::model::KeyPartRef;
 use slotdb::{
     Conflict, CursorPage, Error, FailedCheck, IndexInfo, InsertReceipt, Key, KeyVerdict, MutationResult, NodeStatus,
-    Outcome, Page, Position, RetentionStatus, Row, SubscriptionStatus, TableChange, TableChangeKind, TableChangeSet, TableInfo, Value,
-    Verdict,
+    Outcome, Page, Position, RetentionStatus, Row, SubscriptionStatus, TableChange, TableChangeKind, TableChangeSet,
+    TableInfo, Value, Verdict,
 };
 
 use crate::calls::call_python;

@@ -24,6 +24,8 @@ pub struct History {
     pub key_lookups: Vec<KeyLookup>,
     #[serde(default)]
     pub draft_events: Vec<DraftEvent>,
+    #[serde(default)]
+    pub selection_events: Vec<SelectionEvent>,
     pub retention_ms: u64,
     /// The positions that were refused as not retained, each with the time of the refusal.
     pub retention_refusals: Vec<(Position, u64)>,
@@ -142,6 +144,16 @@ pub struct ReportedResults {
     pub call: Call,
     pub position: Position,
     pub results: Vec<MutationResult>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SelectionEvent {
+    /// The `rows` and the `row_count` of a scan for tags from `min_tag` on, beside the `tags` of its whole range.
+    Scan { min_tag: i64, tags: Vec<(Key, Position, Option<i64>)>, rows: Vec<Row>, row_count: u64 },
+    /// The rows that do not fit the schema that their table has at `position`.
+    Schema { position: Position, misfit_keys: Vec<Key> },
+    /// A subscription's position after it has acknowledged one position, and then an earlier one.
+    Subscription { acknowledged: Position, stored: Position },
 }
 
 /// A call on `DRAFTS`.

@@ -1,7 +1,9 @@
-//! An operator between the others, with two jobs.
+//! An operator between the others, with three jobs.
 //!
 //! - It hides which columns are constant or equal. DataFusion would keep that knowledge across an outer join or a
 //!   rollup, which add NULLs, and omit sort keys by it.
+//! - It hides the order of its input, except between a sort and the limit or the output that needs it. DataFusion would
+//!   merge an outer sort and its limit with an inner one, across an `OFFSET` or a filter.
 //! - It counts the text of a batch against the memory limit. Text is stored as views, so a constant or a joined row is
 //!   stored once, but a sort, a group or a file writer copies it for each row, and counts that only afterwards.
 
@@ -35,15 +37,17 @@ impl PhysicalOptimizerRule for InsertBoundaries {
     }
 
     fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _config: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {
-        let result = plan.transform_up(|node| {
-            // These only pass on the rows and the properties of their input, or are the first half of an aggregation.
-            let is_transparent = node.name().starts_with("Sort")
-                || node.name().ends_with("LimitExec")
-                || node.downcast_ref::<AggregateExec>().is_some_and(|node| *node.mode() == AggregateMode::Partial);
-            Ok(if is_transparent { Transformed::no(node) } else { Transformed::yes(BoundaryExec::wrap(node)) })
-        });
-        Ok(result?.data)
+        insert_boundaries(plan, true)
     }
+}
+
+fn insert_boundaries(node: Arc<dyn ExecutionPlan>, keeps_order: bool) -> Result<Arc<dyn ExecutionPlan>> {
+    let is_sort = node.name().starts_with("Sort");
+    let passes_order = ["ProjectionExec", "FilterExec", "ScalarSubqueryExec"].contains(&node.name());
+    let keeps_input_order = node.name().ends_with("LimitExec") || keeps_order && passes_order;
+    let node = node.map_children(|input| insert_boundaries(input, keeps_input_order).map(Transformed::yes))?.data;
+    let is_partial = node.downcast_ref::<AggregateExec>().is_some_and(|node| *node.mode() == AggregateMode::Partial);
+    Ok(if is_sort && keeps_order || is_partial { node } else { BoundaryExec::wrap(node, keeps_order) })
 }
 
 fn count_bytes(array: &ArrayRef) -> usize {
@@ -57,14 +61,15 @@ fn count_bytes(array: &ArrayRef) -> usize {
 struct BoundaryExec {
     input: Arc<dyn ExecutionPlan>,
     properties: Arc<PlanProperties>,
+    keeps_order: bool,
 }
 
 impl BoundaryExec {
-    fn wrap(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
-        let orderings = input.properties().equivalence_properties().oeq_class().iter().cloned();
+    fn wrap(input: Arc<dyn ExecutionPlan>, keeps_order: bool) -> Arc<dyn ExecutionPlan> {
+        let orderings = input.properties().equivalence_properties().oeq_class().iter().filter(|_| keeps_order).cloned();
         let orderings = EquivalenceProperties::new_with_orderings(input.schema(), orderings);
         let properties = Arc::new(PlanProperties::clone(input.properties()).with_eq_properties(orderings));
-        Arc::new(Self { input, properties })
+        Arc::new(Self { input, properties, keeps_order })
     }
 }
 
@@ -88,7 +93,7 @@ impl ExecutionPlan for BoundaryExec {
     }
 
     fn maintains_input_order(&self) -> Vec<bool> {
-        vec![true]
+        vec![self.keeps_order]
     }
 
     fn benefits_from_input_partitioning(&self) -> Vec<bool> {
@@ -103,7 +108,7 @@ impl ExecutionPlan for BoundaryExec {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Self::wrap(children.remove(0)))
+        Ok(Self::wrap(children.remove(0), self.keeps_order))
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {

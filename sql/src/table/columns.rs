@@ -7,8 +7,9 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use datafusion::arrow::datatypes::{DataType, Field, TimeUnit};
+use slotdb::limits::MAX_DECIMAL_DIGITS;
 use slotdb::model::KeyPartRef;
-use slotdb::{Row, Value};
+use slotdb::{DeclaredField, FieldType, Row, Value};
 
 use crate::error::{ErrorKind, Result};
 use crate::json::{ScaledNumber, visit_members};
@@ -106,7 +107,8 @@ impl Sample {
         })
     }
 
-    pub fn infer_columns(mut self) -> Vec<Column> {
+    /// A declared field is a column of its type, whatever the sample has.
+    pub fn infer_columns(mut self, declared_fields: &[DeclaredField]) -> Vec<Column> {
         let create_column = |name: &str, source, column_type| Column { name: name.to_owned(), source, column_type };
         let mut columns = Vec::from_iter(self.key_parts.iter().enumerate().map(|(index, counts)| {
             create_column(&format!("_key{}", index + 1), Source::KeyPart(index), counts.infer_type())
@@ -118,6 +120,12 @@ impl Sample {
             create_column("_version", Source::Version, ColumnType::Integer),
             create_column("_expires_at", Source::Expiry, ColumnType::Time),
         ];
+        // A path with a dot names a nested field.
+        for field in declared_fields.iter().filter(|field| !field.path.contains('.')) {
+            let order = self.fields.len();
+            let (_, counts) = self.fields.entry(field.path.clone()).or_insert((order, TypeCounts::default()));
+            (counts.declared_type, counts.total) = (Some(field.field_type), usize::MAX);
+        }
         self.fields.retain(|name, _| {
             !name.contains('\0') && columns.iter().chain(&row_columns).all(|column| column.name != *name)
         });
@@ -141,6 +149,7 @@ pub fn visit_fields<'a>(row: &'a Row, visit: impl FnMut(&str, &'a str)) -> Resul
 
 #[derive(Default)]
 struct TypeCounts {
+    declared_type: Option<FieldType>,
     total: usize,
     numbers: usize,
     strings: usize,
@@ -173,22 +182,30 @@ impl TypeCounts {
     }
 
     fn infer_type(&self) -> ColumnType {
+        match self.declared_type {
+            Some(FieldType::String) => return ColumnType::Text,
+            Some(FieldType::Integer) => return ColumnType::Integer,
+            Some(FieldType::Decimal(scale)) => {
+                return ColumnType::Decimal { precision: MAX_DECIMAL_DIGITS, scale: scale.into() };
+            }
+            Some(FieldType::Number) => return self.infer_decimal_type(),
+            Some(FieldType::Boolean) => return ColumnType::Boolean,
+            Some(FieldType::Object | FieldType::Array) => return ColumnType::Json,
+            None => {}
+        }
         // Of equal counts, the last wins.
         let candidates = [
             (self.bytes, ColumnType::Bytes),
             (self.documents, ColumnType::Json),
             (self.booleans, ColumnType::Boolean),
             (self.strings, ColumnType::Text),
-            (self.numbers, self.infer_number_type()),
+            (self.numbers, if self.has_decimal { self.infer_decimal_type() } else { ColumnType::Integer }),
         ];
         let candidates = candidates.into_iter().filter(|(count, _)| *count > 0);
         candidates.max_by_key(|(count, _)| *count).map_or(ColumnType::Text, |(_, column_type)| column_type)
     }
 
-    fn infer_number_type(&self) -> ColumnType {
-        if !self.has_decimal {
-            return ColumnType::Integer;
-        }
+    fn infer_decimal_type(&self) -> ColumnType {
         let min_scale = if self.max_scale > MAX_FIXED_SCALE { FLOAT_SCALE } else { MIN_SCALE };
         let scale = self.max_scale.max(min_scale).min(u32::from(MAX_PRECISION).saturating_sub(self.max_whole_digits));
         let is_summable =

@@ -80,7 +80,7 @@ impl SchemaProvider for SnapshotSchema {
             Err(error) if error.kind == ErrorKind::Permission && !context.may_read_rows => Sample::default(),
             result => result?,
         };
-        let (is_small, columns) = (sample.is_whole_table, sample.infer_columns());
+        let (is_small, columns) = (sample.is_whole_table, sample.infer_columns(&info.declared_fields));
         let names = columns.iter().filter_map(|column| self.unqualified_names.get(&column.name).cloned());
         context.resolved_names.lock().expect("no holder panics").extend(names);
         let schema = Arc::new(Schema::new(Vec::from_iter(columns.iter().map(Column::to_field))));
@@ -141,7 +141,8 @@ impl TableProvider for Table {
         }
         let limit = limit.filter(|_| !options.no_pushdown);
         let (constraints, encoder) = (collect_constraints(&self.columns, filters), self.create_encoder(projection));
-        let AccessPath { index, ranges } = choose_access_path(&self.columns, &self.info.indexes, &constraints);
+        let AccessPath { index, ranges } =
+            choose_access_path(&self.columns, &self.info.indexes, &constraints, &encoder);
         let selection = (!options.no_pushdown).then(|| Arc::new(create_selection(&constraints, &encoder)));
         let (schema, fallback_client) = (encoder.schema.clone(), snapshot.pin_client(&snapshot.nodes.database));
         let scan = TableScan { table: self.info.name.clone(), index, selection, limit, encoder, fallback_client };

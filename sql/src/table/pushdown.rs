@@ -23,7 +23,12 @@ pub struct AccessPath {
     pub ranges: Vec<KeyRange>,
 }
 
-pub fn choose_access_path(columns: &[Column], indexes: &[IndexInfo], constraints: &Constraints<'_>) -> AccessPath {
+pub fn choose_access_path(
+    columns: &[Column],
+    indexes: &[IndexInfo],
+    constraints: &Constraints<'_>,
+    encoder: &BatchEncoder,
+) -> AccessPath {
     let key_columns = columns.iter().filter(|column| matches!(column.source, Source::KeyPart(_)));
     let (mut best_score, ranges) = create_ranges(key_columns.map_while(|column| constraints.get(&column.name[..])));
     let mut path = AccessPath { index: None, ranges };
@@ -34,8 +39,12 @@ pub fn choose_access_path(columns: &[Column], indexes: &[IndexInfo], constraints
         };
         let Some(fields) = index.paths.iter().map(find_constraint).collect::<Option<Vec<_>>>() else { continue };
         let (score, ranges) = create_ranges(fields);
-        // Each row of an index costs a lookup, and one bound alone often selects most of the table.
-        if score > best_score.max(1) {
+        let is_stored = |name: &str| index.paths.iter().chain(&index.included_paths).any(|path| path == name);
+        let is_covering = !index.included_paths.is_empty()
+            && !encoder.reads_whole_value()
+            && encoder.iter_field_names().all(is_stored);
+        // Each row of any other index costs a lookup, and one bound alone often selects most of the table.
+        if score > best_score.max(usize::from(!is_covering)) {
             (best_score, path) = (score, AccessPath { index: Some(index.name.clone()), ranges });
         }
     }

@@ -32,6 +32,7 @@ mod recovery;
 mod restore_table;
 mod revocation;
 mod round_trip;
+mod schemas;
 mod security;
 mod servers;
 mod slow_store;

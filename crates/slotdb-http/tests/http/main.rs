@@ -6,5 +6,6 @@ mod ignored_input;
 mod limits;
 mod polling;
 mod rows;
+mod schemas;
 mod selections;
 mod watch;

@@ -4,11 +4,11 @@
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use slotdb_format::limits::MAX_WATCH_WAIT;
 use slotdb_format::model::{Query, QueryResult, WatchQuery};
 use tokio::time::Instant;
 
 use super::schema::MAX_INDEX_POLL_INTERVAL;
-use super::watch::LONG_POLL_DURATION;
 use super::{Database, create_mismatch_error};
 use crate::{
     Comparison, Consistency, Error, InvalidInput, KeyRange, Outcome, Position, RefusalReason, Result, Row, Scan,
@@ -55,7 +55,7 @@ impl Subscription {
 
     fn create_query(&self) -> WatchQuery {
         let ranges = self.tables.iter().map(|table| (table[..].into(), KeyRange::all())).collect();
-        WatchQuery { ranges, after: self.position, skipped_count: 0, include_previous: false }
+        WatchQuery::new(ranges, self.position)
     }
 }
 
@@ -190,7 +190,7 @@ impl Database {
     async fn find_first_change(&self, subscription: &Subscription, end: Position) -> Result<Option<Timestamp>> {
         // A node holds a read of changes while there are none.
         let database =
-            self.with_consistency(Consistency::Local).with_timeout(self.timeout.saturating_add(LONG_POLL_DURATION));
+            self.with_consistency(Consistency::Local).with_timeout(self.timeout.saturating_add(MAX_WATCH_WAIT));
         let mut query = subscription.create_query();
         while query.after < end {
             let response = database.query(Query::Watch(query.clone())).await?;

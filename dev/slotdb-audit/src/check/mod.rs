@@ -14,6 +14,7 @@ mod replay;
 mod report;
 mod retention;
 mod row_omissions;
+mod selections;
 mod timeline;
 
 pub use report::{Promise, Report, Violation};
@@ -28,6 +29,7 @@ pub fn check_history(history: &History) -> Report {
     let freshness_checks = real_time::check_real_time(history, &timeline, &mut report);
     replay::replay_history(history, &timeline, &log_times, freshness_checks, &mut report);
     drafts::check_drafts(history, &mut report);
+    selections::check_selections(history, &mut report);
     retention::check_retention(history, &timeline, &mut report);
     for failure in &history.failures {
         report.check_promise(Promise::Recovery, false, || failure.clone());

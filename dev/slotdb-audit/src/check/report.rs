@@ -33,6 +33,12 @@ pub enum Promise {
     SchemaOrder,
     /// A check of an unfolded row sees every later write, and its keyed retry gets the same verdict.
     UnfoldedCheck,
+    /// A scan with a filter and fields, and its count, agree with the whole rows at their position.
+    Selection,
+    /// Every row fits the schema of its table.
+    DeclaredFields,
+    /// A subscription keeps its greatest acknowledged position.
+    Subscription,
     /// What a read-write transaction read is the state just before its commit.
     Serializability,
     /// A read, over all its pages, is the state at its position.

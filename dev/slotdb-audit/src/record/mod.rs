@@ -17,6 +17,7 @@ mod overload;
 mod purge;
 mod retirement;
 mod scans;
+mod selections;
 mod views;
 mod workload;
 
@@ -274,6 +275,11 @@ async fn run_load(
         clients.push(inserter);
     }
     clients.push(schema_client);
+    let (client, create_own_rng) = (connect_client(1)?, |index| StdRng::seed_from_u64(options.seed.rotate_left(index)));
+    tasks.spawn(selections::run_selections(client.clone(), create_own_rng(1), stop.clone()));
+    tasks.spawn(selections::run_refund_writer(client.clone(), create_own_rng(2), stop.clone()));
+    tasks.spawn(selections::run_schema_changes(client.clone(), stop.clone()));
+    clients.push(client);
     for (address, index) in addresses.iter().zip(1..) {
         let client = discovery::connect_client(recorder, address)?;
         tasks.spawn(workload::run_writer(client.clone(), StdRng::seed_from_u64(!options.seed ^ index), stop.clone()));

@@ -18,8 +18,8 @@ use crate::schema::{ACCOUNTS, COUNTERS, DOCUMENTS, INDEXED_FIELD, ORDERS, SEATS,
 
 /// An index build takes 512 rows in each step.
 pub const DOCUMENT_COUNT: i64 = 6000;
-const REFERENCE_COUNT: i64 = 100;
-const INDEX_COUNT: u32 = 6;
+pub const REFERENCE_COUNT: i64 = 100;
+pub const INDEX_COUNT: u32 = 6;
 const MUTATIONS_PER_TRANSACTION: usize = 30;
 
 pub async fn run_document_writer(client: Client, mut rng: StdRng, stop: CancellationToken) {
@@ -70,12 +70,13 @@ pub async fn run_page_reader(client: Client, mut rng: StdRng, stop: Cancellation
     }
 }
 
-/// Spreads the builds evenly over `duration`.
+/// Spreads the builds evenly over `duration`. Every other index includes the tag.
 pub async fn build_document_indexes(client: Client, duration: Duration) {
     let start = Instant::now();
     for number in 0..INDEX_COUNT {
         sleep_until(start + duration * (number + 1) / (INDEX_COUNT + 1)).await;
-        client.build_index(DOCUMENTS, IndexDefinition::new(&get_index_name(number), [INDEXED_FIELD])).await;
+        let index = IndexDefinition::new(&get_index_name(number), [INDEXED_FIELD]);
+        client.build_index(DOCUMENTS, index.include((number % 2 == 0).then_some(TAG_FIELD))).await;
     }
 }
 
@@ -94,6 +95,6 @@ pub async fn read_document_indexes(client: &Client) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn get_index_name(number: u32) -> String {
+pub fn get_index_name(number: u32) -> String {
     format!("{INDEXED_FIELD}_{number}")
 }

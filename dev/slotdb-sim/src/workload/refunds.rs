@@ -20,9 +20,11 @@ const FIELDS: [&str; 3] = [INDEX, "cents", "fee"];
 pub fn draw_refund_operation(last_position: Position, random: &mut Random) -> Step {
     let (table, key) = (REFUNDS.into(), random.draw_signed(0..=5));
     let draw_number = |random: &mut Random| random.choose(&[0.0, 1.0, 1.0, 2.0, 3.0, 3.0, 4.0, 2.5]);
-    let members =
-        FIELDS.iter().filter_map(|name| random.draw_bool(0.9).then(|| ((*name).to_owned(), draw_number(random))));
-    let value = encode_document(&members.collect());
+    let mut document = std::collections::BTreeMap::new();
+    for name in FIELDS {
+        document.extend(random.draw_bool(0.9).then(|| (name.to_owned(), draw_number(random))));
+    }
+    let value = encode_document(&document);
     let write_row = |kind| create_transaction(Vec::new(), vec![create_mutation(REFUNDS, key, kind)]);
     let request = match random.draw_index(40) {
         0..4 => create_write(Operation::CreateTable { name: table, options: TableOptions::default() }),
@@ -43,7 +45,9 @@ pub fn draw_refund_operation(last_position: Position, random: &mut Random) -> St
         }
         22..25 => {
             let value = random.draw_bool(0.8).then(|| draw_number(random).to_string().into());
-            write_row(MutationKind::Update(vec![FieldUpdate { path: random.choose(&FIELDS).to_owned(), value }]))
+            // An update appends a missing member, and the model's members are sorted.
+            let path = if value.is_some() { FIELDS[2] } else { random.choose(&FIELDS) }.to_owned();
+            write_row(MutationKind::Update(vec![FieldUpdate { path, value }]))
         }
         25 => write_row(MutationKind::SetExpiry { ttl_ms: random.draw_bool(0.5).then_some(500) }),
         26 => write_row(MutationKind::Delete),

@@ -10,7 +10,9 @@ mod with_queries;
 use std::ops::ControlFlow;
 
 pub use catalog::check_catalog_statement;
-use datafusion::sql::sqlparser::ast::{Expr, Query, Select, Statement, TableFactor, Value, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{
+    Expr, LimitClause, Query, Select, Statement, TableFactor, Value, VisitMut, VisitorMut,
+};
 
 use crate::error::{Result, SqlError};
 use crate::functions::refuse;
@@ -25,7 +27,7 @@ pub fn rewrite_statement(statement: &mut Statement) -> Result<()> {
         Statement::Explain { statement, .. } => rewrite_statement(statement),
         Statement::Query(query) => {
             with_queries::check_repeated_uses(query)?;
-            query.visit(&mut Rewriter).break_value().map_or(Ok(()), Err)
+            query.visit(&mut Rewriter::default()).break_value().map_or(Ok(()), Err)
         }
         _ => Ok(()),
     }
@@ -39,12 +41,19 @@ fn convert_result(result: Result<()>) -> ControlFlow<SqlError> {
     result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
 
-struct Rewriter;
+#[derive(Default)]
+struct Rewriter {
+    query_count: usize,
+}
 
 impl VisitorMut for Rewriter {
     type Break = SqlError;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
+        self.query_count += 1;
+        // DataFusion can remove the sort of such a query.
+        let has_no_limit = matches!(query.limit_clause, Some(LimitClause::LimitOffset { limit: None, .. }));
+        convert_result(refuse_if(self.query_count > 1 && has_no_limit, "OFFSET in a subquery needs a LIMIT"))?;
         convert_result(clauses::check_query(query).and_then(|()| names::resolve_sort_keys(query)))
     }
 

@@ -29,8 +29,8 @@ use crate::cluster_version::ClusterVersion;
 use crate::codec::{DecodeError, append_value, decode_value, encode_value, get_encoded_size, take_value};
 use crate::ids::{IntentId, Position, RequestId};
 use crate::model::{
-    Consistency, Intent, KeyRange, Name, Outcome, Query, QueryResult, ReadRequest, ReadResponse, Route, Submission, Verdict,
-    WatchQuery,
+    Consistency, Intent, KeyRange, Name, Outcome, Query, QueryResult, ReadRequest, ReadResponse, Route, Submission,
+    Verdict, WatchQuery,
 };
 use crate::time::Timestamp;
 
