@@ -6,6 +6,7 @@ use slotdb_format::block::Record;
 use slotdb_format::log::{Effect, StateKey, StoredOutcome, StoredVerdict};
 use slotdb_format::model::{FailedCheck, FailureReason, InvalidInput, Key, Outcome, Transaction};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::time::Timestamp;
 
 use super::Decision;
 use super::transaction::evaluate_transaction;
@@ -15,6 +16,11 @@ use crate::keyspace::{
     IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, KeyRecord, create_effect, create_ordered_key, decode_stored_value,
 };
 use crate::load::Deferred;
+
+/// The time of a key's first use is rounded up to this part of its retention, and by less than `MAX_TIME_STEP_MS`.
+/// So a worker's entry stays valid if its batch gets a later log time than the worker has assumed.
+const RETENTION_STEP_COUNT: u64 = 64;
+const MAX_TIME_STEP_MS: u64 = 1000;
 
 /// Evaluates `transaction` unless `key` has a verdict. Without a transaction, resolves the key.
 pub(super) fn evaluate_with_key(
@@ -71,8 +77,16 @@ fn get_key_record(view: &mut View<'_, '_>, state_key: &StateKey) -> Result<Optio
 }
 
 /// Adds the effects that make `decision` the verdict of the key `state_key`.
-fn record_verdict(view: &View<'_, '_>, state_key: StateKey, payload_hash: Option<[u8; 16]>, decision: &mut Decision) {
-    let time_key = StateKey { keyspace: IDEMPOTENCY_KEY_TIMES, key: create_ordered_key(view.time.0, &state_key.key) };
+fn record_verdict(
+    view: &mut View<'_, '_>,
+    state_key: StateKey,
+    payload_hash: Option<[u8; 16]>,
+    decision: &mut Decision,
+) {
+    let step_ms = view.catalog.retention.idempotency_key_ms.unwrap_or(u64::MAX) / RETENTION_STEP_COUNT;
+    let time = Timestamp(view.time.0.next_multiple_of(step_ms.clamp(1, MAX_TIME_STEP_MS)));
+    view.last_valid_time = view.last_valid_time.min(time);
+    let time_key = StateKey { keyspace: IDEMPOTENCY_KEY_TIMES, key: create_ordered_key(time.0, &state_key.key) };
     let outcome = match decision.results.is_empty() {
         true => decision.outcome.clone().into(),
         false => StoredOutcome::CommittedWithResults(Vec::new()),

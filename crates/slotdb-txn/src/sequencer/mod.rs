@@ -91,6 +91,8 @@ struct Decision {
     results: Vec<MutationResult>,
     /// The first verdict of an idempotency key, which is logged instead of `outcome`.
     first_verdict: Option<StoredVerdict>,
+    /// [`View::last_valid_time`] after the evaluation.
+    last_valid_time: Timestamp,
 }
 
 impl Sequencer {
@@ -321,7 +323,7 @@ impl Sequencer {
         std::mem::swap(&mut view.json, &mut budget.json);
         let decision = evaluate_intent(view, intent);
         std::mem::swap(&mut view.json, &mut budget.json);
-        let decision = decision?;
+        let decision = Decision { last_valid_time: view.last_valid_time, ..decision? };
         let written_bytes =
             decision.effects.iter().map(|effect| effect.get_payload_bytes() - effect.get_referenced_bytes()).sum();
         if written_bytes > budget.max_written_bytes {
@@ -395,6 +397,7 @@ impl Sequencer {
             loader,
             position: self.overlay.get_next_position(),
             time: self.get_batch_time(time),
+            last_valid_time: Timestamp::MAX,
             evaluated_bytes: 0,
             json: JsonEvaluator::default(),
             probe: KeyProbe::default(),
@@ -460,7 +463,7 @@ fn request_rows(view: &mut View<'_, '_>, operation: &Operation) {
 
 impl Decision {
     fn into_entry(self, intent: &Intent) -> Entry<LoggedValue> {
-        let Self { outcome, effects, results, first_verdict } = self;
+        let Self { outcome, effects, results, first_verdict, .. } = self;
         let first_position = first_verdict.as_ref().map(|verdict| verdict.position);
         let outcome = match first_verdict {
             Some(verdict) => verdict.outcome,
@@ -487,6 +490,6 @@ impl Decision {
 
 impl From<Outcome> for Decision {
     fn from(outcome: Outcome) -> Self {
-        Self { outcome, effects: Vec::new(), results: Vec::new(), first_verdict: None }
+        Self { outcome, effects: Vec::new(), results: Vec::new(), first_verdict: None, last_valid_time: Timestamp::MAX }
     }
 }

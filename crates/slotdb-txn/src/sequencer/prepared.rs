@@ -1,16 +1,16 @@
 //! Entries that a worker evaluates on the committed state, and their validation by the sequencer.
 //!
 //! An entry is a function of its intent, the catalog, the log time and the keys that its evaluation looked up.
-//! The sequencer appends it if none of those has changed, and otherwise evaluates the intent itself, so every
+//! Most entries are the same for a range of log times. The sequencer appends one if nothing else has changed, and otherwise evaluates the intent itself, so every
 //! entry is that of serial execution. An intent whose entry depends on anything else, such as its position or a
 //! range, is not prepared. See `journal/worker-evaluation.md`.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::{Entries, EntriesBuilder, Entry, InsertRef, KeyHash, LoggedValue};
-use slotdb_format::model::{Check, Mutation, Operation, Outcome, Submission};
+use slotdb_format::model::{Check, Mutation, MutationKind, Operation, Outcome, Submission};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 
@@ -37,8 +37,8 @@ pub(crate) struct PreparedEntries<E = Entries> {
 }
 
 struct EntryCondition {
-    /// `None` if the entry is the same at every log time.
-    time: Option<Timestamp>,
+    /// The log times at which the entry is the same. `None` for an entry without an evaluation, which fits any.
+    times: Option<RangeInclusive<Timestamp>>,
     read_indexes: Range<u32>,
     queue_time_indexes: Range<u32>,
 }
@@ -92,7 +92,7 @@ impl<'a> EntryPreparer<'a> {
             return None;
         }
         let evaluator = self.evaluator.get_or_insert_with(|| create_evaluator(self.prober));
-        let entry = evaluator.evaluate_without_position(submission, probe, time, max_bytes)?;
+        let (entry, last_valid_time) = evaluator.evaluate_without_position(submission, probe, time, max_bytes)?;
         if !entry.effects.is_empty() {
             self.written_hashes.extend(iter_hashes());
         }
@@ -102,7 +102,7 @@ impl<'a> EntryPreparer<'a> {
         let mut last_time = None;
         let times = entry.effects.iter().filter_map(find_queue_time);
         queue_times.extend(times.filter(|queue_time| last_time.replace(*queue_time) != Some(*queue_time)));
-        Some(self.prepared.push_condition(Some(evaluator.get_batch_time(time))))
+        Some(self.prepared.push_condition(Some(evaluator.get_batch_time(time)..=last_valid_time)))
     }
 
     pub fn finish(self) -> PreparedEntries {
@@ -114,11 +114,11 @@ impl<'a> EntryPreparer<'a> {
 
 impl PreparedEntries<EntriesBuilder> {
     /// Gives the last entry the hashes and times that no earlier one has. Returns its index.
-    fn push_condition(&mut self, time: Option<Timestamp>) -> usize {
+    fn push_condition(&mut self, times: Option<RangeInclusive<Timestamp>>) -> usize {
         let (first_read_index, first_time_index) =
             self.conditions.last().map_or((0, 0), |last| (last.read_indexes.end, last.queue_time_indexes.end));
         self.conditions.push(EntryCondition {
-            time,
+            times,
             read_indexes: first_read_index..self.read_hashes.len() as u32,
             queue_time_indexes: first_time_index..self.queue_times.len() as u32,
         });
@@ -129,7 +129,7 @@ impl PreparedEntries<EntriesBuilder> {
 impl PreparedEntries {
     /// Whether the entry at `entry_index` is the result of an evaluation.
     pub fn is_evaluated(&self, entry_index: usize) -> bool {
-        self.conditions[entry_index].time.is_some()
+        self.conditions[entry_index].times.is_some()
     }
 }
 
@@ -156,7 +156,8 @@ impl Sequencer {
         let entry = prepared.entries.get_entry(entry_index);
         let (intent_id, settled_below) = entry.get_intent().expect("a prepared entry has an origin");
         let is_valid = self.has_writes_after(prepared.position, prepared.catalog_position)
-            && (condition.time.is_none_or(|assumed| assumed == time) || is_planted(PlantedBug::IgnorePreparedTime))
+            && (condition.times.as_ref().is_none_or(|times| times.contains(&time))
+                || is_planted(PlantedBug::IgnorePreparedTime))
             && !self.has_conflict(prepared, entry_index)
             && !self.contended_rows.affects_entry(entry)
             && !self.is_writer_retired(intent_id)
@@ -173,15 +174,15 @@ impl Sequencer {
         is_valid
     }
 
-    /// `None` unless the entry of `submission` would be the same at any later position.
+    /// `None` unless the entry of `submission` would be the same at any later position. Also returns the last log time at
+    /// which it would be.
     fn evaluate_without_position(
         &mut self,
         (submission, separated): ForwardedSubmission<'_>,
         probe: KeyProbe,
         time: Timestamp,
         max_bytes: usize,
-    ) -> Option<Entry<LoggedValue>> {
-        // The entry is appended only at this log time.
+    ) -> Option<(Entry<LoggedValue>, Timestamp)> {
         if separated.is_some_and(|separated| !self.may_reference(separated, time)) {
             return None;
         }
@@ -199,7 +200,31 @@ impl Sequencer {
             }
             _ => false,
         };
-        has_no_position.then(|| decision.into_entry(intent))
+        let mut mutations =
+            intent.operation.get_transaction().into_iter().flat_map(|transaction| &transaction.mutations);
+        let is_committed = decision.outcome == Outcome::Committed;
+        let last_valid_time = match mutations.any(|mutation| depends_on_time(&mutation.kind, is_committed)) {
+            true => self.get_batch_time(time),
+            false => decision
+                .last_valid_time
+                .min(separated.map_or(Timestamp::MAX, |separated| separated.segment.get_expiry())),
+        };
+        has_no_position.then(|| (decision.into_entry(intent), last_valid_time))
+    }
+}
+
+/// Whether the entry of a transaction with `kind` depends on the log time other than through the rows that it reads.
+fn depends_on_time(kind: &MutationKind, is_committed: bool) -> bool {
+    match kind {
+        // A row with a TTL is live at the time of its own entry, so only the logged expiry differs.
+        MutationKind::Create { ttl_ms, .. } | MutationKind::Put { ttl_ms, .. } | MutationKind::SetExpiry { ttl_ms } => {
+            is_committed && ttl_ms.is_some()
+        }
+        MutationKind::CreateUntil { .. } | MutationKind::Allocate(_) | MutationKind::DeleteRange(_) => true,
+        MutationKind::Delete
+        | MutationKind::Update(_)
+        | MutationKind::Increment { .. }
+        | MutationKind::Replace { .. } => false,
     }
 }
 

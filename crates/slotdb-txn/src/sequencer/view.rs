@@ -41,6 +41,8 @@ pub(super) struct View<'a, 'b> {
     /// The position and log time of the entry being decided.
     pub position: Position,
     pub time: Timestamp,
+    /// Up to this log time, the rows read so far are as live as at `time`, and an idempotency key gets the same time.
+    pub last_valid_time: Timestamp,
     pub evaluated_bytes: usize,
     pub json: JsonEvaluator,
     /// Of the rows that the intent writes.
@@ -76,9 +78,19 @@ impl View<'_, '_> {
 
     /// Like [`Self::get`], but the record may lack its value unless `need` applies.
     pub fn get_row(&mut self, key: &StateKey, need: ValueNeed) -> Result<Option<Record>, Deferred> {
-        match self.overlay.get(key.keyspace, &key.key) {
+        let record = match self.overlay.get(key.keyspace, &key.key) {
             Some(write) => self.loader.resolve_record(self.state, key, write.to_record(), need),
             None => self.state.get_record(key, need, self.loader),
+        };
+        record.inspect(|record| self.observe_expiry(record))
+    }
+
+    #[inline]
+    fn observe_expiry(&mut self, record: &Option<Record>) {
+        if let Some(expires_at) = record.as_ref().and_then(|record| record.value.get_expiry())
+            && expires_at > self.time
+        {
+            self.last_valid_time = self.last_valid_time.min(Timestamp(expires_at.0 - 1));
         }
     }
 
@@ -87,7 +99,7 @@ impl View<'_, '_> {
         let Some(absent_at) = self.probe.find_absent_position(key.keyspace, &key.key) else {
             return self.get_row(key, need);
         };
-        if let Some(write) = self.overlay.get(key.keyspace, &key.key) {
+        let record = if let Some(write) = self.overlay.get(key.keyspace, &key.key) {
             self.loader.resolve_record(self.state, key, write.to_record(), need)
         } else if absent_at >= self.overlay.get_released_position() || is_planted(PlantedBug::TrustStaleProbe) {
             debug_assert!(
@@ -99,7 +111,8 @@ impl View<'_, '_> {
             self.loader.resolve_record(self.state, key, self.state.head.get_shared_from_memory(key).flatten(), need)
         } else {
             self.state.get_record(key, need, self.loader)
-        }
+        };
+        record.inspect(|record| self.observe_expiry(record))
     }
 
     /// The keys from `start` on, examining at most `limit` in each source.

@@ -282,12 +282,12 @@ fn every_replay_across_a_hashing_checkpoint_has_the_idempotency_keys_of_the_lead
         };
         expected_versions.push((database.committed.len(), BTreeSet::from_iter(keys.iter().filter_map(find_version))));
     };
+    database.commit(Operation::SetRetention { history_ms: None, idempotency_key_ms: Some(100) });
     for (index, key) in keys.iter().enumerate() {
         database.time.0 += u64::from(index == 10);
         database.commit(put_with_key(key, 1));
     }
     database.time.0 += 100;
-    database.commit(Operation::SetRetention { history_ms: None, idempotency_key_ms: Some(100) });
     let mut expire_and_reuse = |database: &mut TestDatabase, key: &str| {
         while look_up_key(database, key).is_some() {
             database.run_background_step();

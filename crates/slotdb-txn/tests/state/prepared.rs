@@ -181,7 +181,7 @@ fn only_a_hold_that_read_an_uncommitted_row_is_evaluated_again() {
 fn entry_of_a_worker_is_appended_only_until_its_segment_expires() {
     // The delays are before the worker starts, and before the batch does.
     for (delays_ms, expected_count) in
-        [([SEGMENT_LIFETIME_MS, 0], 1), ([SEGMENT_LIFETIME_MS + 1, 0], 0), ([SEGMENT_LIFETIME_MS, 1], 0)]
+        [([SEGMENT_LIFETIME_MS - 5, 5], 1), ([SEGMENT_LIFETIME_MS + 1, 0], 0), ([SEGMENT_LIFETIME_MS, 1], 0)]
     {
         let mut scenario = start_with_known_writer(TestDatabase::new());
         scenario.serial.min_separated_bytes = Some(1);
@@ -196,6 +196,31 @@ fn entry_of_a_worker_is_appended_only_until_its_segment_expires() {
             (expected_count, expected_count as u64),
             "{delays_ms:?}"
         );
+    }
+}
+
+#[test]
+fn entry_of_a_worker_is_valid_at_later_times_until_its_result_changes() {
+    let mutations = vec![put_seat(2, "1")];
+    let keyed_put =
+        Operation::Transaction(Transaction { mutations, idempotency_key: Some("k".into()), ..Default::default() });
+    // The hold of seat 1 expires at log time 2000, to which the time of the idempotency key is rounded up too.
+    for (operation, batch_time, expected_counts) in [
+        (hold_seats([0, 1]), 1999, (1, 0)),
+        (hold_seats([0, 1]), 2000, (0, 1)),
+        (hold_seats([2]), 1501, (0, 1)),
+        (keyed_put.clone(), 2000, (1, 0)),
+        (keyed_put, 2001, (0, 1)),
+    ] {
+        let mut serial = TestDatabase::new();
+        serial.commit(hold_seats([1]));
+        let mut scenario = start_with_known_writer(serial);
+        scenario.time = Timestamp(1500);
+        scenario.submit_operations([operation.clone()]);
+        scenario.time = Timestamp(batch_time);
+        scenario.send_command(Command::AppendTick);
+        scenario.commit_all();
+        assert_eq!(scenario.take_counts(), expected_counts, "{operation:?} at {batch_time}");
     }
 }
 
