@@ -68,7 +68,8 @@ enum Parsed<'a> {
 pub(super) struct GroupEvaluator {
     time: Timestamp,
     clock: CostClock,
-    /// The shapes that took too long once. The sequencer measures the rest of their submissions and gives them a class.
+    /// The shape of each submission that took too long. Once a shape is here twice, the sequencer measures the rest of
+    /// its submissions and gives them a class. A single one was probably preempted.
     costly_shapes: Vec<u64>,
 }
 
@@ -85,14 +86,15 @@ impl GroupEvaluator {
         probe: KeyProbe,
         base_class_cost: usize,
     ) -> Option<usize> {
-        if queued.known_cost > base_class_cost || self.costly_shapes.contains(&queued.shape_hash) {
+        let costly_count = self.costly_shapes.iter().filter(|shape_hash| **shape_hash == queued.shape_hash).count();
+        if queued.known_cost > base_class_cost || costly_count > 1 {
             return None;
         }
         let prepare = || preparer.prepare_evaluated(queued.as_forwarded(), probe, self.time, base_class_cost);
         let (entry_index, cost) = self.clock.measure_cost(prepare);
         let is_costly = cost > base_class_cost * MAX_BASE_CHARGE_FACTOR;
         self.costly_shapes.extend(is_costly.then_some(queued.shape_hash));
-        entry_index.filter(|_| !is_costly)
+        entry_index
     }
 }
 
