@@ -115,7 +115,7 @@ impl PreparedGroup {
         for parsed in &parsed {
             match parsed {
                 Parsed::Insert(insert) => probe_group.add_rows([(insert.table, insert.key)]),
-                Parsed::Decoded(queued) => probe_group.add_submission(&queued.submission),
+                Parsed::Decoded(queued) => probe_group.add_submission(queued.as_forwarded()),
                 Parsed::Ignored => probe_group.add_rows([]),
             }
         }

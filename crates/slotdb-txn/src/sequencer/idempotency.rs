@@ -15,7 +15,7 @@ use crate::erasure::hashed_keys::filter_expired_key;
 use crate::keyspace::{
     IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, KeyRecord, create_effect, create_ordered_key, decode_stored_value,
 };
-use crate::load::Deferred;
+use crate::load::{Deferred, ValueNeed};
 
 /// The time of a key's first use is rounded up to this part of its retention, and by less than `MAX_TIME_STEP_MS`.
 /// So a worker's entry stays valid if its batch gets a later log time than the worker has assumed.
@@ -69,7 +69,7 @@ pub(super) fn evaluate_attempt(view: &mut View<'_, '_>, transaction: &Transactio
 }
 
 fn get_key_record(view: &mut View<'_, '_>, state_key: &StateKey) -> Result<Option<Record>, Deferred> {
-    let record = view.get(state_key)?;
+    let record = view.get_written_row(state_key, ValueNeed::ALWAYS)?;
     Ok(filter_expired_key(view.catalog, &state_key.key, record, |key| match view.overlay.get(key.keyspace, &key.key) {
         Some(write) => write.to_record(),
         None => view.state.head.get_from_memory(key).flatten(),

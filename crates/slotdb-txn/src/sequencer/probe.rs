@@ -1,4 +1,4 @@
-//! Looks up the written rows of many submissions together, on any thread.
+//! Looks up the written rows, the idempotency keys and the forwarded unique keys of many submissions together, on any thread.
 //!
 //! A [`KeyProber`] reads the committed state. Its results hold for as long as the overlay has every later write.
 //! A probe only saves work: without one, or with an outdated one, an intent gets the same entry.
@@ -8,11 +8,13 @@ use std::sync::Arc;
 
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::KeyHash;
-use slotdb_format::model::{Operation, Submission};
+use slotdb_format::model::Operation;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::wire::IndexKey;
 
-use super::Sequencer;
+use super::{ForwardedSubmission, Sequencer};
 use crate::catalog::Table;
+use crate::keyspace::IDEMPOTENCY_KEYS;
 use crate::{Catalog, StateView};
 
 /// A larger transaction is not probed, which bounds the work that a probe can waste.
@@ -21,9 +23,10 @@ const MAX_PROBED_MUTATIONS: usize = 16;
 /// What a probe found for one submission. The default is that nothing is known.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct KeyProbe {
-    /// The state in which the rows that the submission's own intent writes were looked up.
+    /// The state in which the keys that the submission's own intent writes were looked up: its rows, its idempotency key,
+    /// and each key of a unique index that its node has forwarded.
     position: Option<Position>,
-    /// Has [`get_key_bit`] of each of those rows that may be stored. The others are absent at `position`.
+    /// Has [`get_key_bit`] of each of those keys that may be stored. The others are absent at `position`.
     present_bits: u64,
     /// The `Sequencer::catalog_position` by which the tables were resolved.
     catalog_position: Position,
@@ -46,11 +49,15 @@ pub(crate) struct ProbeGroup<'a> {
 }
 
 impl KeyProbe {
+    pub(super) fn has_position(self) -> bool {
+        self.position.is_some()
+    }
+
     pub(super) fn are_all_absent(self) -> bool {
         self.position.is_some() && self.present_bits == 0
     }
 
-    /// A position at which the written row with this key was not stored, if one is known.
+    /// A position at which one of the keys that were looked up was not stored, if one is known.
     pub(super) fn find_absent_position(self, keyspace: KeyspaceId, key: &[u8]) -> Option<Position> {
         let is_absent = self.present_bits == 0 || self.present_bits & get_key_bit(KeyHash::new(keyspace, key)) == 0;
         self.position.filter(|_| is_absent)
@@ -74,17 +81,16 @@ impl<'a> ProbeGroup<'a> {
     pub fn add_rows(&mut self, rows: impl IntoIterator<Item = (&'a str, &'a [u8])>) {
         let (key_count, mut are_tables_known) = (self.keys.len(), true);
         for (name, key) in rows {
-            let last_table = self.last_table.filter(|table| *table.name == *name);
-            self.last_table = last_table.or_else(|| self.prober.catalog.get_table(name).ok());
-            are_tables_known &= self.last_table.is_some();
-            self.keys.extend(self.last_table.map(|table| (table.keyspace, key)));
+            let table = self.find_table(name);
+            are_tables_known &= table.is_some();
+            self.keys.extend(table.map(|table| (table.keyspace, key)));
         }
         self.probe_indexes.resize(self.keys.len(), self.probes.len());
         let position = (are_tables_known && self.keys.len() > key_count).then(|| self.prober.get_position());
         self.probes.push(KeyProbe { position, present_bits: 0, catalog_position: self.prober.catalog_position });
     }
 
-    pub fn add_submission(&mut self, submission: &'a Submission) {
+    pub fn add_submission(&mut self, (submission, separated): ForwardedSubmission<'a>) {
         match &submission.intent.operation {
             Operation::Insert(insert) => self.add_rows([(&*insert.table, &insert.key.as_bytes()[..])]),
             Operation::Transaction(transaction)
@@ -92,9 +98,30 @@ impl<'a> ProbeGroup<'a> {
             {
                 let mutations = transaction.mutations.iter();
                 self.add_rows(mutations.map(|mutation| (&*mutation.table, &mutation.key.as_bytes()[..])));
+                self.keys.extend(transaction.idempotency_key.iter().map(|key| (IDEMPOTENCY_KEYS, key.as_bytes())));
             }
-            _ => self.add_rows([]),
+            _ => return self.add_rows([]),
         }
+        let operation = &submission.intent.operation;
+        for value in
+            separated.iter().flat_map(|separated| &separated.values).filter(|value| !value.index_keys.is_empty())
+        {
+            let name = match operation {
+                Operation::Insert(insert) => Some(&insert.table),
+                _ => operation.get_transaction().map(|transaction| &transaction.mutations[value.mutation_index].table),
+            };
+            let indexes = name.and_then(|name| self.find_table(name)).map_or(&[][..], |table| &table.indexes);
+            let is_unique =
+                |key: &&IndexKey| indexes.iter().any(|index| index.is_unique && index.keyspace == key.keyspace);
+            self.keys.extend(value.index_keys.iter().filter(is_unique).map(|key| (key.keyspace, &key.key[..])));
+        }
+        self.probe_indexes.resize(self.keys.len(), self.probes.len() - 1);
+    }
+
+    fn find_table(&mut self, name: &str) -> Option<&'a Table> {
+        let last_table = self.last_table.filter(|table| *table.name == *name);
+        self.last_table = last_table.or_else(|| self.prober.catalog.get_table(name).ok());
+        self.last_table
     }
 
     /// One result for each submission, in order.

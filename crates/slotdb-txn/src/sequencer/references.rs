@@ -3,6 +3,7 @@
 //! An evaluation sees every stored row with its value or without it, but never its reference. So an entry can
 //! reference only its own intent's segment, whose expiry the sequencer checks against the entry's log time.
 
+use slotdb_format::block::Record;
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::collections::HashMap;
 use slotdb_format::log::{EntryRef, KeyHash, LoggedValue, StateKey, StoredValue};
@@ -18,7 +19,7 @@ use super::view::View;
 use super::{Sequencer, compute_payload_hash};
 use crate::catalog::Table;
 use crate::catalog::index::Index;
-use crate::load::Deferred;
+use crate::load::{Deferred, ValueNeed};
 
 /// The rows that were replaced while an intent loaded their values. They are logged inline for a while, since that
 /// intent would otherwise wait for as long as the row is written more often than a load takes.
@@ -116,6 +117,18 @@ impl View<'_, '_> {
         }
         let value = self.load_written_value(value.clone())?;
         self.json.create_entry_keys(table, key, &value)
+    }
+
+    /// The entry of a unique index at `key`.
+    pub fn get_unique_entry(&mut self, key: &StateKey) -> Result<Option<Record>, Deferred> {
+        // The search stays short, since no larger transaction has a probe.
+        let values =
+            self.separated.filter(|_| self.probe.has_position()).map_or(&[][..], |separated| &separated.values);
+        let mut forwarded = values.iter().flat_map(|value| &value.index_keys);
+        match forwarded.any(|forwarded| forwarded.keyspace == key.keyspace && forwarded.key == key.key) {
+            true => self.get_written_row(key, ValueNeed::ALWAYS),
+            false => self.get(key),
+        }
     }
 
     /// The reference of the stored row at `key`, if [`PlantedBug::CopyReference`] is planted.

@@ -197,7 +197,7 @@ fn append_unique_effects(
     let mut load_result = Ok(());
     for UniqueEntry { key, .. } in removed.iter().chain(&added) {
         entries.entry(key).or_insert_with(|| {
-            let record = view.get(key).inspect_err(|missing| load_result = Err(*missing)).ok().flatten();
+            let record = view.get_unique_entry(key).inspect_err(|missing| load_result = Err(*missing)).ok().flatten();
             (record.and_then(|record| get_live_owner(view, &record.value)), None)
         });
     }

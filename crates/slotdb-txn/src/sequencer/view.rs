@@ -45,7 +45,7 @@ pub(super) struct View<'a, 'b> {
     pub last_valid_time: Timestamp,
     pub evaluated_bytes: usize,
     pub json: JsonEvaluator,
-    /// Of the rows that the intent writes.
+    /// Of the keys that the intent writes.
     pub probe: KeyProbe,
     /// The values that are empty in the intent's operation. Read each through [`Self::get_written_value`].
     pub separated: Option<&'a SeparatedValues>,
@@ -94,7 +94,7 @@ impl View<'_, '_> {
         }
     }
 
-    /// Like [`Self::get_row`], for a row that the intent inserts or mutates.
+    /// Like [`Self::get_row`], for one of the keys that a [`KeyProbe`] covers.
     pub fn get_written_row(&mut self, key: &StateKey, need: ValueNeed) -> Result<Option<Record>, Deferred> {
         let Some(absent_at) = self.probe.find_absent_position(key.keyspace, &key.key) else {
             return self.get_row(key, need);
