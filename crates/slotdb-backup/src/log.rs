@@ -3,7 +3,7 @@
 use slotdb_checkpoint::{BatchFilter, StorageError, read_checkpoint_before, require_floor};
 use slotdb_format::ids::Position;
 use slotdb_format::log::{CommittedBatch, Entry, LogPoint};
-use slotdb_history::{UncopiedBatches, retry_if_collected};
+use slotdb_history::{UncopiedBatches, apply_catalog_effects, retry_if_collected};
 use slotdb_txn::Catalog;
 use slotdb_txn::keyspace::CATALOG;
 
@@ -33,17 +33,13 @@ pub async fn scan_log<E: From<StorageError>>(
         let filter = BatchFilter { keyspaces: Some(vec![CATALOG]), end: Some(point), ..BatchFilter::default() };
         let mut scanner =
             create_scanner(client, newest.clone(), record.cursor.head, UncopiedBatches::Await).with_filter(filter);
-        let mut catalog = Catalog::clone(&record.catalog);
+        let mut catalog = record.catalog.clone();
         while let Some(batch) = scanner.read_batch().await? {
-            batch
-                .batch
-                .iter_inline_entries()
-                .flat_map(|(_, entry)| entry.effects)
-                .for_each(|effect| catalog.apply_effect(&effect));
+            apply_catalog_effects(&mut catalog, &batch.batch);
         }
         let mut rest = create_scanner(client, newest, scanner.get_head(), UncopiedBatches::Await);
         let first_batch = if scanner.has_reached_end() { rest.read_batch().await? } else { None };
-        Ok((catalog, rest, first_batch))
+        Ok((Catalog::clone(&catalog), rest, first_batch))
     })
     .await?;
     let mut remaining_count = limit;

@@ -4,7 +4,7 @@ use slotdb_checkpoint::{BatchFilter, CheckpointRecord, StorageError};
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::stored::clock_log::ReadTimeError;
 use slotdb_format::time::Timestamp;
-use slotdb_history::UncopiedBatches;
+use slotdb_history::{UncopiedBatches, apply_catalog_effects};
 use slotdb_store::ObjectClient;
 use slotdb_txn::Catalog;
 use slotdb_txn::keyspace::CATALOG;
@@ -27,13 +27,10 @@ pub(super) async fn check_restore_time(
     let filter = BatchFilter { keyspaces: Some(vec![CATALOG]), ..BatchFilter::default() };
     let mut scanner =
         create_scanner(source, newest.clone(), newest.cursor.head, UncopiedBatches::Include).with_filter(filter);
-    let mut catalog = Catalog::clone(&newest.catalog);
+    let mut catalog = newest.catalog.clone();
     while scanner.get_head().time <= time || !is_final(&catalog) {
         match scanner.read_batch().await {
-            Ok(Some(committed)) => {
-                let effects = committed.batch.iter_inline_entries().flat_map(|(_, entry)| entry.effects);
-                effects.for_each(|effect| catalog.apply_effect(&effect));
-            }
+            Ok(Some(committed)) => apply_catalog_effects(&mut catalog, &committed.batch),
             Err(error) if scanner.get_head().time <= time || matches!(error, StorageError::Unavailable(_)) => {
                 return Err(error);
             }

@@ -1,8 +1,12 @@
-//! Deleting the slots, checkpoints, tables and archive objects that a published floor has made unreachable.
+//! Deleting the slots, checkpoints, tables, archive objects and segments that a published floor has made unreachable.
 
-use futures::TryStreamExt;
+use std::future::ready;
+
+use futures::{StreamExt, TryStreamExt};
 use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{CheckpointNumber, Position, SlotNumber};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::segment::{SEGMENT_DIRECTORY, SEGMENT_LIFETIME_MS, SegmentName};
 use slotdb_format::store::{INBOX_DIRECTORY, LOG_DIRECTORY};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::table::TABLE_DIRECTORY;
@@ -35,8 +39,8 @@ pub struct CollectionProgress {
 pub struct Collector {
     tables: RetainedTables,
     next_probe_listing_at: Timestamp,
-    /// For the purge at a position, the inbox objects that have existed since its first collection.
-    purged_inbox: Option<(Position, HashSet<String>)>,
+    /// For the purge at a position, the inbox objects and segments that have existed since its first collection.
+    purged_paths: Option<(Position, HashSet<String>)>,
 }
 
 impl Collector {
@@ -48,14 +52,15 @@ impl Collector {
         let (record, floor_slot) = (&publication.record, publication.record.to_floor().slot);
         // Every slot from the live epoch's claim to the resume slot is its own. Before format 3 no claim was void.
         let live_slots = record.history.floor_cursor.epoch.map_or(0, |epoch| epoch.id.claim_slot.0)..floor_slot.0;
-        let (slots, later_slots, checkpoints, archive, tables) = futures::join!(
+        let (slots, later_slots, checkpoints, archive, tables, segments) = futures::join!(
             collect_slots(bucket, 0..floor_slot.0, live_slots),
             fence_later_void_slots(bucket, &record.cursor),
             collect_checkpoints(bucket, record),
             collect_archive(bucket, record),
             self.collect_tables(bucket, record),
+            collect_segments(bucket, record),
         );
-        slots.and(later_slots).and(checkpoints).and(archive).and(tables)?;
+        slots.and(later_slots).and(checkpoints).and(archive).and(tables).and(segments)?;
         if record.cursor.head.time >= self.next_probe_listing_at {
             collect_probes(bucket).await?;
             self.next_probe_listing_at = Timestamp(record.cursor.head.time.0 + PROBE_LISTING_INTERVAL_MS);
@@ -77,7 +82,7 @@ impl Collector {
     }
 
     /// After a complete collection for `record`, the position of the last purge whose values the bucket has lost.
-    /// The inbox objects from before a purge are the leader's to delete.
+    /// The inbox objects from before a purge are the leader's to delete, and its segments must expire first.
     async fn check_purge(
         &mut self,
         bucket: &impl CheckpointBucket,
@@ -87,13 +92,16 @@ impl Collector {
         if !matches!(purge.stage, PurgeStage::Collecting(number) if number < record.engine.settled_below) {
             return Ok(purge.finished_position);
         }
-        let objects = bucket.list_objects(INBOX_DIRECTORY, None).map_ok(|object| object.path);
+        let is_awaited =
+            |object: &ListedObject| is_segment(object) && !is_planted(PlantedBug::FinishPurgeBeforeSegments);
+        let segments = bucket.list_objects(SEGMENT_DIRECTORY, None).try_filter(|object| ready(is_awaited(object)));
+        let objects = bucket.list_objects(INBOX_DIRECTORY, None).chain(segments).map_ok(|object| object.path);
         let mut paths: HashSet<String> = objects.try_collect().await?;
-        if let Some((_, earlier_paths)) = self.purged_inbox.take().filter(|(position, _)| *position == purge.position) {
+        if let Some((_, earlier_paths)) = self.purged_paths.take().filter(|(position, _)| *position == purge.position) {
             paths.retain(|path| earlier_paths.contains(path));
         }
         let position = if paths.is_empty() { purge.position } else { purge.finished_position };
-        self.purged_inbox = Some((purge.position, paths));
+        self.purged_paths = Some((purge.position, paths));
         Ok(position)
     }
 }
@@ -105,6 +113,20 @@ async fn collect_checkpoints(bucket: &impl CheckpointBucket, record: &Checkpoint
         !retained_paths.contains(&object.path) && (number < record.engine.settled_below.0 || !object.path.contains('-'))
     };
     delete_numbered_objects(bucket, CHECKPOINT_DIRECTORY, 1..record.number.0, is_dead).await
+}
+
+/// No batch after the floor's references a segment whose expiry is before that one's time.
+async fn collect_segments(bucket: &impl CheckpointBucket, record: &CheckpointRecord) -> Result<(), StorageError> {
+    let cursor =
+        if is_planted(PlantedBug::CollectSegmentsAboveFloor) { record.cursor } else { record.history.floor_cursor };
+    let lifetime_ms = if is_planted(PlantedBug::CollectUnexpiredSegments) { 0 } else { SEGMENT_LIFETIME_MS };
+    let times_ms = 0..cursor.head.time.0.saturating_sub(lifetime_ms);
+    delete_numbered_objects(bucket, SEGMENT_DIRECTORY, times_ms, |_, object| is_segment(object)).await
+}
+
+/// Excludes the objects that this database did not write.
+fn is_segment(object: &ListedObject) -> bool {
+    SegmentName::parse_path(&object.path).is_some()
 }
 
 /// A store that ignores `If-Match` on an absent object keeps the PUTs with which release 0.4.0 tests its access.

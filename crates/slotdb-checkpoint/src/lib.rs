@@ -29,6 +29,7 @@ mod recovery;
 mod retained;
 mod retained_tables;
 mod retention;
+mod segment_fetcher;
 
 pub use archive::{
     ARCHIVE_DIRECTORY, Archive, ArchiveConfig, ArchiveName, ArchiveReader, ArchiveScan, ArchiveWriter, BatchFilter,
@@ -50,4 +51,5 @@ pub use retained::{
 };
 pub use retained_tables::RetainedTables;
 pub use retention::Retention;
+pub use segment_fetcher::{SegmentFetcher, SegmentPeers};
 pub use slotdb_lsm::table::{TABLE_DIRECTORY, TableName};

@@ -12,7 +12,7 @@ use slotdb_format::segment::SegmentError;
 use slotdb_format::store::{PutCondition, StoredObject};
 use slotdb_log::LogError;
 use slotdb_lsm::LoadError;
-use slotdb_lsm::table::TableError;
+use slotdb_lsm::table::{ReadPriority, TableError};
 
 /// Paths are relative to the database's prefix. A failed write may still be applied later.
 pub trait CheckpointBucket {
@@ -36,6 +36,16 @@ pub trait CheckpointBucket {
 pub trait ArchiveStore: Send + Sync {
     /// The result is shorter than `range` if the object ends within it. An absent object is [`StorageError::Missing`].
     fn read_range(&self, path: String, range: Range<u64>) -> BoxFuture<'static, Result<Bytes, StorageError>>;
+
+    /// As [`Self::read_range`]. A store that has priorities applies `priority`.
+    fn read_prioritized_range(
+        &self,
+        path: String,
+        range: Range<u64>,
+        _priority: ReadPriority,
+    ) -> BoxFuture<'static, Result<Bytes, StorageError>> {
+        self.read_range(path, range)
+    }
 
     /// The object is the concatenation of `chunks`. A path is never written with other contents.
     fn write_object(&self, path: String, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), StorageError>>;

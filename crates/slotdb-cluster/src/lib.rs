@@ -20,6 +20,8 @@ mod tests;
 mod watches;
 pub mod wire;
 
+pub use ingress::inline_budget::SegmentPolicy;
+pub use ingress::segment_writer::{SegmentJob, SegmentResult};
 pub use ingress::write_runs::{CommittedRun, ReceivedSubmission};
 pub use mirror::io::{MirrorInput, MirrorOutput};
 pub use node::Node;

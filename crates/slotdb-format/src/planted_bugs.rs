@@ -47,6 +47,12 @@ pub enum PlantedBug {
     CountFencesAfterOldCursor,
     /// The first claim after an epoch of format 1 or 2 is sent beside its fences.
     EarlyClaimAfterOldEpoch,
+    ForwardBeforeSegmentPut,
+    /// A segment is deleted once the floor has passed the time in its name.
+    CollectUnexpiredSegments,
+    /// A segment is deleted once the newest checkpoint has passed its expiry.
+    CollectSegmentsAboveFloor,
+    FinishPurgeBeforeSegments,
     AbortWithoutInboxSearch,
     /// A node acknowledges a direct insert although the abort list has its id.
     AcknowledgeListedId,

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{DatabaseId, EpochId, NodeId, SlotNumber};
 use crate::log::ZonalBucketId;
+use crate::segment::SegmentName;
 use crate::time::Timestamp;
 
 pub const LOG_DIRECTORY: &str = "log";
@@ -67,6 +68,7 @@ impl InboxName {
 pub enum ObjectName {
     Slot(SlotNumber),
     Inbox(InboxName),
+    Segment(SegmentName),
     Lease,
     /// A second record of the lease's `resume_slot`, encoded as a lease without a holder.
     ResumeSlot,
@@ -100,6 +102,7 @@ impl fmt::Display for ObjectName {
         match self {
             Self::Slot(slot_number) => write!(formatter, "{LOG_DIRECTORY}/{:020}", slot_number.0),
             Self::Inbox(name) => write!(formatter, "{INBOX_DIRECTORY}/{}-{:012}", name.node_id, name.number),
+            Self::Segment(name) => name.fmt(formatter),
             Self::AbortList(version) => write!(formatter, "aborts/{version:020}"),
             Self::Zonal { epoch_id: EpochId { claim_slot, node_id }, slot_number, .. } => {
                 write!(formatter, "{ZONAL_DIRECTORY}/{:020}-{node_id}/{:020}", claim_slot.0, slot_number.0)

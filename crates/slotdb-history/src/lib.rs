@@ -4,6 +4,7 @@
 
 mod cache;
 mod changes;
+mod inlining;
 mod key_filter;
 mod log_scan;
 mod ports;
@@ -19,5 +20,6 @@ pub use changes::DEFAULT_STEP_BYTES;
 pub use log_scan::{LogScanner, UncopiedBatches, read_complete_below, read_recorded_slot, read_slot_step};
 pub use ports::HistoryBucket;
 pub use reads::{History, HistorySize};
+pub use replays::apply_catalog_effects;
 pub use retry::retry_if_collected;
 pub use scanner::HistoryScanner;

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use slotdb_checkpoint::{CheckpointRecord, RetainedTables, StorageError};
+use slotdb_checkpoint::{CheckpointRecord, RetainedTables, SegmentFetcher, StorageError};
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogHead, LogPoint};
 use slotdb_format::model::{
@@ -57,6 +57,17 @@ impl<B: HistoryBucket> History<B> {
     pub fn with_max_replay_bytes(mut self, max_replay_bytes: usize) -> Self {
         self.replays.max_replay_bytes = max_replay_bytes;
         self
+    }
+
+    /// Reads segments through the node's `fetcher`, and empties its cache as checkpoints and purges allow.
+    #[must_use]
+    pub fn with_segment_fetcher(mut self, fetcher: Arc<SegmentFetcher>) -> Self {
+        self.source.segments = fetcher;
+        self
+    }
+
+    pub fn get_segment_fetcher(&self) -> &Arc<SegmentFetcher> {
+        &self.source.segments
     }
 
     /// Takes note of a published checkpoint. Without this call, history that has been given up may stay readable.
@@ -123,6 +134,7 @@ impl<B: HistoryBucket> History<B> {
     /// Forgets every row and entry.
     pub fn clear_caches(&self) {
         self.source.reader.clear_cache();
+        self.source.segments.evict_segments(Timestamp(u64::MAX));
         self.source.records.evict_items(|_| true);
         self.replays.evict_checkpoints(|_| true);
         self.recent_batches.evict_items(|_| true);
@@ -297,7 +309,7 @@ impl<B: HistoryBucket> History<B> {
         Ok(ReadResponse { position, time: batch.time, result: QueryResult::Results(results) })
     }
 
-    /// The batch with the entry at `position`.
+    /// The batch with the entry at `position`. It may have references.
     pub async fn read_batch(&self, position: Position) -> Result<Arc<Batch>, RequestError> {
         let end = LogPoint::Position(position);
         let head = self.source.find_newest(end).await.map_err(to_request_error)?.cursor.head;

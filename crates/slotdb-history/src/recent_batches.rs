@@ -43,7 +43,7 @@ struct EvictedRange {
 impl<B: HistoryBucket> RecentBatches<B> {
     pub fn new(source: &HistorySource<B>, start: LogHead) -> Self {
         Self {
-            scanner: source.create_scanner(start, BatchFilter::default()),
+            scanner: source.create_scanner(start, BatchFilter::default()).keep_references(),
             first_position: start.position.next(),
             evicted_ranges: VecDeque::new(),
             batches: VecDeque::new(),

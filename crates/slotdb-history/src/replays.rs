@@ -365,7 +365,7 @@ async fn resolve_point<B: HistoryBucket>(
     Ok(ResolvedPoint { point, head: scanner.get_head(), catalog })
 }
 
-pub(crate) fn apply_catalog_effects(catalog: &mut Arc<Catalog>, batch: &Batch) {
+pub fn apply_catalog_effects(catalog: &mut Arc<Catalog>, batch: &Batch) {
     for (effect_index, location) in batch.entries.get_effect_locations().iter().enumerate() {
         if location.keyspace == CATALOG {
             Arc::make_mut(catalog).apply_effect(&batch.entries.get_effect(effect_index).to_inline_effect());

@@ -1,5 +1,6 @@
 //! Reads the retained log from any position: the archive as far as it reaches, and then the slots.
 //!
+//! A batch has its values inline, unless the filter selects no keyspace in which it has a reference.
 //! It continues where garbage collection has replaced what it was about to read, so it fails only on damage, or when
 //! its position leaves the history.
 
@@ -8,18 +9,24 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use slotdb_checkpoint::{
-    ArchiveReader, ArchiveScan, BatchFilter, CheckpointRecord, StorageError, get_checkpoint_path, read_newest,
+    ArchiveReader, ArchiveScan, BatchFilter, CheckpointRecord, SegmentFetcher, StorageError, get_checkpoint_path,
+    read_newest,
 };
 use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::{Position, SlotNumber};
 use slotdb_format::log::{CommittedBatch, LogCursor, LogHead, LogPoint};
+use slotdb_lsm::segments::SegmentReader;
 
+use crate::inlining::InliningScanner;
 use crate::log_scan::{LogScanner, UncopiedBatches};
 use crate::ports::HistoryBucket;
 
 pub struct HistoryScanner<B> {
     client: B,
     reader: ArchiveReader,
+    segment_reader: Arc<dyn SegmentReader>,
+    /// The caller reads no value.
+    keeps_references: bool,
     newest: Arc<CheckpointRecord>,
     filter: BatchFilter,
     uncopied_batches: UncopiedBatches,
@@ -32,7 +39,7 @@ pub struct HistoryScanner<B> {
 enum Source<B> {
     Archive(ArchiveScan),
     /// The archive continues at the position, if there is one.
-    Slots(Box<LogScanner<B>>, Option<Position>),
+    Slots(Box<InliningScanner<B>>, Option<Position>),
 }
 
 impl<B: HistoryBucket> HistoryScanner<B> {
@@ -40,6 +47,8 @@ impl<B: HistoryBucket> HistoryScanner<B> {
     pub fn new(client: B, newest: Arc<CheckpointRecord>, start: LogHead, uncopied_batches: UncopiedBatches) -> Self {
         let (reader, filter) = (ArchiveReader::new(Arc::new(client.clone())), BatchFilter::default());
         Self {
+            segment_reader: SegmentFetcher::new(Arc::new(client.clone()), 0),
+            keeps_references: false,
             client,
             reader,
             newest,
@@ -75,6 +84,17 @@ impl<B: HistoryBucket> HistoryScanner<B> {
         Self { reader, ..self }
     }
 
+    #[must_use]
+    pub fn with_segment_reader(self, segment_reader: Arc<dyn SegmentReader>) -> Self {
+        Self { segment_reader, ..self }
+    }
+
+    /// The scan reads no segment, so a batch from the slots may have references.
+    #[must_use]
+    pub fn keep_references(self) -> Self {
+        Self { keeps_references: true, ..self }
+    }
+
     /// The end of the entries that were returned or skipped.
     pub fn get_head(&self) -> LogHead {
         self.head
@@ -102,14 +122,14 @@ impl<B: HistoryBucket> HistoryScanner<B> {
     /// The end of the regional log, if the scan has continued past it with writes that may be unacknowledged.
     pub fn get_unconfirmed_after(&self) -> Option<Position> {
         let Some(Source::Slots(scanner, _)) = &self.source else { return None };
-        let first = scanner.get_zonal_run().first()?;
+        let first = scanner.scanner.get_zonal_run().first()?;
         Some(first.header.previous_position).filter(|after| *after < self.head.position)
     }
 
     /// The regional slot of the batch that [`Self::read_batch`] has just returned. `None` if it is from the archive.
     pub(crate) fn get_last_slot_number(&self) -> Option<SlotNumber> {
         let Some(Source::Slots(scanner, _)) = &self.source else { return None };
-        scanner.get_last_slot_number()
+        scanner.last_slot_number
     }
 
     /// Batches of at least `step_bytes` in total, or all that remain.
@@ -167,7 +187,7 @@ impl<B: HistoryBucket> HistoryScanner<B> {
             match &mut self.source {
                 None => self.source = Some(self.open_source()?),
                 Some(Source::Slots(_, Some(end))) if self.head.position >= *end => self.source = None,
-                Some(Source::Slots(scanner, _)) => return Ok(scanner.read_batch().await?.as_ref().map(Into::into)),
+                Some(Source::Slots(scanner, _)) => return scanner.read_batch().await,
                 Some(Source::Archive(scan)) => match scan.read_batch().await? {
                     Some((previous, batch)) => {
                         self.head = if previous.position >= self.head.position { previous } else { self.head };
@@ -195,6 +215,8 @@ impl<B: HistoryBucket> HistoryScanner<B> {
                 return Err(StorageError::Damaged { path: get_checkpoint_path(newest.number), source });
             }
         };
-        Ok(Source::Slots(Box::new(LogScanner::new(self.client.clone(), cursor, self.uncopied_batches)), end))
+        let scanner = LogScanner::new(self.client.clone(), cursor, self.uncopied_batches);
+        let keyspaces = if self.keeps_references { Some(Vec::new()) } else { self.filter.keyspaces.clone() };
+        Ok(Source::Slots(Box::new(InliningScanner::new(scanner, self.segment_reader.clone(), after, keyspaces)), end))
     }
 }

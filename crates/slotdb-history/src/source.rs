@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use slotdb_checkpoint::{
-    ArchiveReader, BatchFilter, CheckpointRecord, RetainedCheckpoint, StorageError, read_newest, read_retained,
+    ArchiveReader, BatchFilter, CheckpointRecord, RetainedCheckpoint, SegmentFetcher, StorageError, read_newest,
+    read_retained,
 };
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogHead, LogPoint};
@@ -19,6 +20,7 @@ const ARCHIVE_CACHE_BYTES: u64 = 256 << 20;
 pub(crate) struct HistorySource<B> {
     pub client: B,
     pub reader: ArchiveReader,
+    pub segments: Arc<SegmentFetcher>,
     pub records: RecentItems<(RetainedCheckpoint, Arc<CheckpointRecord>)>,
     newest: Mutex<Arc<CheckpointRecord>>,
 }
@@ -26,17 +28,21 @@ pub(crate) struct HistorySource<B> {
 impl<B: HistoryBucket> HistorySource<B> {
     pub fn new(client: B) -> Self {
         let reader = ArchiveReader::with_cache(Arc::new(client.clone()), ARCHIVE_CACHE_BYTES);
-        Self { client, reader, records: RecentItems::new(), newest: Mutex::default() }
+        let segments = SegmentFetcher::new(Arc::new(client.clone()), 0);
+        Self { client, reader, segments, records: RecentItems::new(), newest: Mutex::default() }
     }
 
     pub fn get_newest(&self) -> Arc<CheckpointRecord> {
         self.newest.lock().clone()
     }
 
+    /// The node reads from the previous checkpoint until it has opened `record`, so only the segments before that one go.
     pub fn observe_checkpoint(&self, record: Arc<CheckpointRecord>) {
         let mut newest = self.newest.lock();
         if record.number > newest.number {
-            *newest = record;
+            let previous = std::mem::replace(&mut *newest, record);
+            drop(newest);
+            self.segments.evict_segments(previous.cursor.head.time);
         }
     }
 
@@ -64,11 +70,11 @@ impl<B: HistoryBucket> HistorySource<B> {
     pub async fn scan_entry(&self, position: Position) -> Result<Option<Arc<Batch>>, StorageError> {
         let start = LogHead { position: Position(position.0.saturating_sub(1)), ..LogHead::default() };
         let filter = BatchFilter { end: Some(LogPoint::Position(position)), ..BatchFilter::default() };
-        Ok(self.create_scanner(start, filter).read_batch().await?.map(|committed| committed.batch))
+        Ok(self.create_scanner(start, filter).keep_references().read_batch().await?.map(|committed| committed.batch))
     }
 
     pub fn create_scanner(&self, start: LogHead, filter: BatchFilter) -> HistoryScanner<B> {
         let scanner = HistoryScanner::new(self.client.clone(), self.get_newest(), start, UncopiedBatches::Await);
-        scanner.with_filter(filter).with_reader(self.reader.clone())
+        scanner.with_filter(filter).with_reader(self.reader.clone()).with_segment_reader(self.segments.clone())
     }
 }

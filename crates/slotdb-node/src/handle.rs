@@ -107,6 +107,7 @@ async fn open_node(
         let _runtime = thread_context.runtimes.background.enter();
         let run_reactor = AssertUnwindSafe(|| {
             let mut node = Node::new(clock.get_now(), config, checkpoint, legacy_clock);
+            node.set_segment_reader(checkpoints.service.get_segment_fetcher());
             node.expect_slots_below(complete_below);
             Reactor::new(thread_context.clone(), clock, node, checkpoints).run();
         });

@@ -1,6 +1,6 @@
 //! The handlers of requests from other nodes.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use slotdb_cluster::wire::requests::{PeerRequest, PeerResponse};
 
@@ -13,5 +13,11 @@ pub async fn handle_peer_request(context: Arc<Context>, request: PeerRequest) ->
         PeerRequest::Echo(bytes) => PeerResponse::Echo(bytes),
         PeerRequest::Job(job) => PeerResponse::Job(crate::jobs::handle_job(&context, job).await),
         PeerRequest::Store(request) => PeerResponse::Store(execute_for_peer(context, request).await),
+        PeerRequest::ReadSegment { name, range } => {
+            let service = context.checkpoint_service.get().and_then(Weak::upgrade);
+            PeerResponse::Segment(
+                service.and_then(|service| service.get_segment_fetcher().find_cached_range(name, range)),
+            )
+        }
     }
 }

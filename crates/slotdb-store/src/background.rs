@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use futures::task::{FutureObj, Spawn, SpawnError};
 use slotdb_checkpoint::{
-    ArchiveConfig, ArchiveStore, ArchiveWriter, Checkpointer, Engine, JobCounters, JobWorker, Retention, StorageError,
+    ArchiveConfig, ArchiveStore, ArchiveWriter, Checkpointer, Engine, JobCounters, JobWorker, Retention,
+    SegmentFetcher, StorageError,
 };
 use slotdb_lsm::compaction::{Spawner, TreeConfig, TreeWriter};
-use slotdb_lsm::segments::{NoSegments, SegmentReader};
+use slotdb_lsm::segments::SegmentReader;
 use slotdb_lsm::table::TableCache;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::AbortOnDropHandle;
@@ -46,7 +47,8 @@ pub fn start_checkpointer(
     config: ArchiveConfig,
     retention: Retention,
 ) -> Checkpointer {
-    Checkpointer::new(create_worker(&engine, store, config, Arc::new(NoSegments), Arc::default()), None, retention)
+    let segments = SegmentFetcher::new(store.clone(), 0);
+    Checkpointer::new(create_worker(&engine, store, config, segments, Arc::default()), None, retention)
 }
 
 /// The threads end when the last clone of the result is dropped.

@@ -18,6 +18,13 @@ pub struct StorageConfig {
     pub history_retention: Duration,
 }
 
+impl StorageConfig {
+    /// The limit on cached segments, in addition to `cache_bytes`.
+    pub(crate) fn get_segment_cache_bytes(&self) -> u64 {
+        self.cache_bytes.min(1 << 30) / 2
+    }
+}
+
 impl Default for StorageConfig {
     fn default() -> Self {
         Self {

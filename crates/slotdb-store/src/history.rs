@@ -12,10 +12,12 @@ use slotdb_checkpoint::{ArchiveStore, CheckpointBucket, StorageError, read_newes
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse, StoredObject};
 use slotdb_format::time::Instant;
 use slotdb_history::{HistoryBucket, UncopiedBatches};
+use slotdb_lsm::table::ReadPriority;
 use slotdb_txn::State;
 
 use crate::bucket::rate_limits::RequestClass;
 use crate::object_client::to_storage_error;
+use crate::tables::read_budgeted_range;
 use crate::{ObjectClient, StorageConfig, create_table_cache};
 
 pub type HistoryScanner = slotdb_history::HistoryScanner<ObjectClient>;
@@ -39,6 +41,17 @@ impl ArchiveStore for ObjectClient {
         let client = self.clone();
         let request =
             self.spawn_request(async move { client.get_object_range(&path, range, RequestClass::Foreground).await });
+        request.map(|result| result.map_err(to_storage_error)?).boxed()
+    }
+
+    fn read_prioritized_range(
+        &self,
+        path: String,
+        range: Range<u64>,
+        priority: ReadPriority,
+    ) -> BoxFuture<'static, Result<Bytes, StorageError>> {
+        let client = self.clone();
+        let request = self.spawn_request(async move { read_budgeted_range(&client, &path, range, priority).await });
         request.map(|result| result.map_err(to_storage_error)?).boxed()
     }
 

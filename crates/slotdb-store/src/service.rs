@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use slotdb_checkpoint::{
-    CheckpointRecord, Checkpointer, CollectionProgress, LayerMailbox, Publication, PurgeStage, Retention, StorageError,
-    read_floor, read_newest,
+    CheckpointRecord, Checkpointer, CollectionProgress, LayerMailbox, Publication, PurgeStage, Retention,
+    SegmentFetcher, StorageError, read_floor, read_newest,
 };
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogHead};
@@ -91,9 +91,11 @@ impl CheckpointService {
         let checkpoint = record.to_checkpoint(reader.clone());
 
         let default_ms = u64::try_from(config.history_retention.as_millis()).unwrap_or(u64::MAX);
+        let segment_fetcher = SegmentFetcher::new(Arc::new(client.clone()), config.get_segment_cache_bytes());
         let shared = Arc::new(Shared {
-            history: History::new(client.clone(), cache.clone(), DEFAULT_STEP_BYTES),
-            jobs: Arc::new(JobService::new(client.clone(), cache.clone(), Arc::new(slotdb_lsm::segments::NoSegments))),
+            history: History::new(client.clone(), cache.clone(), DEFAULT_STEP_BYTES)
+                .with_segment_fetcher(segment_fetcher.clone()),
+            jobs: Arc::new(JobService::new(client.clone(), cache.clone(), segment_fetcher)),
             client,
             cache,
             retention: Retention { default_ms, ..Retention::default() },
@@ -131,6 +133,10 @@ impl CheckpointService {
 
     pub fn get_jobs(&self) -> &Arc<JobService> {
         &self.shared.jobs
+    }
+
+    pub fn get_segment_fetcher(&self) -> Arc<SegmentFetcher> {
+        self.shared.history.get_segment_fetcher().clone()
     }
 
     pub fn get_newest_record(&self) -> Arc<CheckpointRecord> {

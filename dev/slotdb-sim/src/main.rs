@@ -57,10 +57,16 @@ struct ScenarioArgs {
     /// Give every seed zonal buckets, instead of two in seven.
     #[arg(long)]
     zonal: bool,
+    /// Put every value of every seed into a segment, instead of 5 seeds in 19.
+    #[arg(long, conflicts_with = "zonal")]
+    segments: bool,
 }
 
 impl ScenarioArgs {
     fn get_constructor(&self) -> fn(u64) -> Scenario {
+        if self.segments {
+            return |seed| Scenario::from_seed(seed).add_segments();
+        }
         if self.zonal { |seed| Scenario::new_regional(seed).add_zonal_buckets() } else { Scenario::from_seed }
     }
 }

@@ -133,9 +133,13 @@ fn format_report(Report { measurement, predictions }: &Report) -> String {
             }
             None => "no write would commit".to_owned(),
         };
+        let segments = match prediction.segments_per_second {
+            0.0 => String::new(),
+            rate => format!(", of which {rate:.0} are segments"),
+        };
         let _ = writeln!(
             text,
-            "\nat {} writes/s: {latency}\n{:.0} PUT and LIST/s, {:.1} MB/s uploaded\n{}DynamoDB on demand: ${:.0} a month for these writes, if each has one row",
+            "\nat {} writes/s: {latency}\n{:.0} PUT and LIST/s{segments}, {:.1} MB/s uploaded\n{}DynamoDB on demand: ${:.0} a month for these writes, if each has one row",
             prediction.writes_per_second,
             prediction.put_requests_per_second,
             prediction.upload_megabytes_per_second,

@@ -3,6 +3,7 @@
 use serde::Serialize;
 use slotdb_log::store_model::{Load, Model, Scenario};
 use slotdb_log::{SlotPolicy, ZonalPolicy};
+use slotdb_node::SegmentPolicy;
 use slotdb_store::StorageConfig;
 
 use super::measurement::Measurement;
@@ -16,6 +17,8 @@ const WARM_UP_SECONDS: u64 = 3;
 const PROCESSING_MS: f64 = 1.5;
 /// The log's bytes for each byte of a row, of which half is incompressible.
 const LOG_BYTES_PER_ROW_BYTE: f64 = 0.65;
+/// The log's bytes for a row whose value is in a segment.
+const REFERENCE_ENTRY_BYTES: f64 = 50.0;
 /// A write's header and its verdict.
 const MESSAGE_OVERHEAD_BYTES: f64 = 100.0;
 /// Leases, checkpoints and collection of a busy cluster.
@@ -45,6 +48,8 @@ pub struct Prediction {
     pub hold_p99_ms: Option<f64>,
     /// To all buckets, LIST requests included.
     pub put_requests_per_second: f64,
+    /// Part of those. It is 0 while the values stay in the log.
+    pub segments_per_second: f64,
     pub upload_megabytes_per_second: f64,
     pub dollars_per_month: Bill,
     pub dynamodb_dollars_per_month: f64,
@@ -62,7 +67,9 @@ impl Predictor<'_> {
     pub fn predict_load(&self, writes_per_second: u32) -> Prediction {
         let (measurement, rate, row_bytes) =
             (self.measurement, f64::from(writes_per_second), f64::from(self.workload.row_bytes));
-        let entry_bytes = row_bytes * LOG_BYTES_PER_ROW_BYTE;
+        let segment_rate = SegmentPolicy::default().predict_segment_rate(rate, self.workload.row_bytes, NODE_COUNT);
+        let (has_segments, value_byte_rate) = (segment_rate > 0.0, rate * row_bytes * LOG_BYTES_PER_ROW_BYTE);
+        let entry_bytes = if has_segments { REFERENCE_ENTRY_BYTES } else { value_byte_rate / rate };
         let series_seconds = (measurement.requests.len() as f64 * measurement.series_interval_ms / 1e3).ceil() as u64;
         let report = Model::run_scenario(Scenario {
             policy: self.policy,
@@ -97,17 +104,27 @@ impl Predictor<'_> {
         regional.put_rate += BACKGROUND_PUT_RATE;
         regional.get_rate += BACKGROUND_GET_RATE;
         // Each write is uploaded again in a checkpoint and in the archive.
-        regional.upload_byte_rate += 2.0 * log_byte_rate;
+        regional.upload_byte_rate += 2.0 * value_byte_rate;
         // Compactions and caches read about as much.
-        regional.download_byte_rate += log_byte_rate;
+        regional.download_byte_rate += value_byte_rate;
         let follower_count = (NODE_COUNT - 1) as f64;
+        if has_segments {
+            // A checkpoint reads the segments of the other nodes.
+            let remote_share = follower_count / NODE_COUNT as f64;
+            regional.put_rate += segment_rate;
+            regional.upload_byte_rate += value_byte_rate;
+            regional.get_rate += segment_rate * remote_share;
+            regional.download_byte_rate += value_byte_rate * remote_share;
+        }
+        let forwarded_byte_rate =
+            if has_segments { rate * (entry_bytes + MESSAGE_OVERHEAD_BYTES) } else { message_byte_rate };
         let usage = Usage {
             regional,
             zonal,
             stored_bytes: f64::from(self.workload.table_gigabytes) * 1e9
-                + log_byte_rate * StorageConfig::default().history_retention.as_secs_f64(),
+                + value_byte_rate * StorageConfig::default().history_retention.as_secs_f64(),
             client_byte_rate: message_byte_rate,
-            peer_byte_rate: (message_byte_rate / NODE_COUNT as f64 + log_byte_rate) * follower_count,
+            peer_byte_rate: (forwarded_byte_rate / NODE_COUNT as f64 + log_byte_rate) * follower_count,
             node_count: NODE_COUNT,
         };
         let add_processing = |store_ms: f64| (report.write_rate > 0.0).then_some(store_ms + PROCESSING_MS);
@@ -116,6 +133,7 @@ impl Predictor<'_> {
             hold_p50_ms: add_processing(report.p50_ms),
             hold_p99_ms: add_processing(report.p99_ms),
             put_requests_per_second: regional.put_rate + zonal.put_rate,
+            segments_per_second: segment_rate,
             upload_megabytes_per_second: (regional.upload_byte_rate + zonal.upload_byte_rate) / 1e6,
             dollars_per_month: self.prices.compute_bill(&usage),
             dynamodb_dollars_per_month: self.prices.compute_dynamodb_bill(rate, row_bytes),
@@ -139,6 +157,10 @@ mod tests {
     }
 
     fn predict_peak(latencies_ms: impl Iterator<Item = u64>, outcome: RequestOutcome) -> Prediction {
+        predict_rows(latencies_ms, outcome, 256)
+    }
+
+    fn predict_rows(latencies_ms: impl Iterator<Item = u64>, outcome: RequestOutcome, row_bytes: u32) -> Prediction {
         let requests =
             Vec::from_iter(latencies_ms.map(|ms| TimedRequest { latency: Duration::from_millis(ms), outcome }));
         let summary = Summary::new(&requests);
@@ -151,9 +173,19 @@ mod tests {
             correlation: 0.0,
             requests,
         };
-        let (workload, prices) = (&parse_defaults(), &parse_defaults());
+        let (workload, prices) = (&WorkloadArgs { row_bytes, ..parse_defaults() }, &parse_defaults());
         Predictor { measurement: &measurement, policy: SlotPolicy::default(), is_zonal: false, workload, prices }
             .predict_load(15_000)
+    }
+
+    #[test]
+    fn large_rows_add_segments_and_leave_the_latency_of_holds() {
+        let [small, large] = [256, 4000].map(|row_bytes| {
+            predict_rows((0..2040).map(|index| 30 + index * 31 % 51), RequestOutcome::Succeeded, row_bytes)
+        });
+        assert_eq!([small.segments_per_second, large.segments_per_second.round()], [0.0, 500.0]);
+        assert!(large.put_requests_per_second > small.put_requests_per_second + 450.0);
+        assert!(large.hold_p99_ms.unwrap() < small.hold_p99_ms.unwrap() + 2.0);
     }
 
     #[test]

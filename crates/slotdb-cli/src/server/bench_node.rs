@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use slotdb_node::{InjectedFaults, start_node_with_faults};
+use slotdb_node::{InjectedFaults, SegmentPolicy, start_node_with_faults};
 
 use super::serve::{ServeArgs, run_node};
 use super::tuning::{override_setting, parse_milliseconds};
@@ -27,12 +27,22 @@ pub struct BenchNodeArgs {
     /// The most store connections that are kept open for a takeover.
     #[arg(long)]
     warm_connections: Option<usize>,
+    /// Which values go into segments. `auto` selects the large ones of a heavy load.
+    #[arg(long, value_name = "VALUES")]
+    segments: Option<SegmentValues>,
     /// Add this to the wall clock.
     #[arg(long, default_value_t = 0, allow_negative_numbers = true)]
     clock_offset_ms: i64,
     /// Keep no link to another node while this file exists.
     #[arg(long, value_name = "PATH")]
     block_peers_while_exists: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum SegmentValues {
+    All,
+    Auto,
+    None,
 }
 
 pub fn run_bench_node(args: BenchNodeArgs) -> anyhow::Result<()> {
@@ -43,6 +53,12 @@ pub fn run_bench_node(args: BenchNodeArgs) -> anyhow::Result<()> {
         override_setting(&mut options.tuning.max_pending_intents, args.max_pending_intents);
         override_setting(&mut options.tuning.layer_age, args.layer_age_ms);
         override_setting(&mut options.storage.history_retention, args.history_retention_ms);
+        let segment_policy = args.segments.map(|values| match values {
+            SegmentValues::All => Some(SegmentPolicy::EVERY_VALUE),
+            SegmentValues::Auto => Some(SegmentPolicy::default()),
+            SegmentValues::None => None,
+        });
+        override_setting(&mut options.tuning.segment_policy, segment_policy);
         override_setting(&mut options.warm_connection_count, args.warm_connections);
         start_node_with_faults(options, faults).await
     })

@@ -35,7 +35,8 @@ enum RequestKind {
 impl StoreLatency {
     pub fn record_request(&mut self, now: Instant, operation_id: OperationId, request: &StoreRequest) {
         let kind = match request {
-            StoreRequest::Get(ObjectName::Zonal { .. }) | StoreRequest::Put { name: ObjectName::Zonal { .. }, .. } => {
+            StoreRequest::Get(ObjectName::Zonal { .. })
+            | StoreRequest::Put { name: ObjectName::Zonal { .. } | ObjectName::Segment(_), .. } => {
                 return;
             }
             StoreRequest::Get(_) | StoreRequest::GetPrefix { .. } => RequestKind::Get,

@@ -32,8 +32,8 @@ const FIRST_OBJECT_NUMBER: u64 = 1 << 48;
 const MAX_OBJECTS_IN_FLIGHT: usize = 32;
 /// Every search reads each object, and more objects would shorten a write by only a small share of its PUT.
 const MAX_OBJECTS_PER_PUT_LATENCY: u32 = 8;
-/// An inbox object or a forwarded message ends before the submission that would exceed this size.
-const GROUP_BYTES: usize = 1 << 20;
+/// An inbox object, a segment or a forwarded message ends before the submission that would exceed this size.
+pub(super) const GROUP_BYTES: usize = 1 << 20;
 
 /// The time between two inbox objects of one node.
 pub(super) fn get_object_interval(min_interval: Duration, effects: &Effects) -> Duration {
@@ -58,8 +58,17 @@ impl SubmissionQueue {
         self.0.is_empty()
     }
 
+    pub fn has_full_group(&self) -> bool {
+        self.0.len() > 1
+    }
+
     pub fn take_group(&mut self) -> Option<SubmissionGroup> {
         self.0.pop_front()
+    }
+
+    /// Drops the groups without a pending submission.
+    pub fn retain_pending(&mut self, is_pending: impl Fn(&IntentId) -> bool) {
+        self.0.retain(|group| group.iter().any(|submission| is_pending(&submission.get_id())));
     }
 }
 
@@ -133,7 +142,7 @@ impl InboxWriter {
     /// Stops working on submissions that nobody waits for, which bounds memory in an outage.
     pub fn retain_pending(&mut self, is_pending: impl Fn(&IntentId) -> bool) {
         let has_pending = |group: &SubmissionGroup| group.iter().any(|submission| is_pending(&submission.get_id()));
-        self.queue.0.retain(has_pending);
+        self.queue.retain_pending(&is_pending);
         self.unstored.retain(|_, object| has_pending(&object.submissions));
     }
 }

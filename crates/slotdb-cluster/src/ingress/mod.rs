@@ -8,10 +8,12 @@
 mod credits;
 mod direct_writer;
 mod inbox_results;
+pub(crate) mod inline_budget;
 pub(crate) mod pacing;
 mod pending;
 mod pending_table;
 mod routing;
+pub(crate) mod segment_writer;
 mod sweep;
 mod verdicts;
 pub(crate) mod write_runs;
@@ -30,8 +32,9 @@ use slotdb_txn::{IntentStatus, LoadedRecords, Snapshot};
 
 use self::credits::{AccountedUsage, Credits};
 use self::direct_writer::DirectWriter;
-use self::pending::{ForwardQueue, Lookup, Pending, Stage};
+use self::pending::{ForwardQueue, Lookup, Pending, Stage, ValuePlacement};
 use self::pending_table::PendingTable;
+use self::segment_writer::SegmentWriter;
 use self::sweep::Sweep;
 use self::verdicts::send_verdict;
 use super::inbox::InboxWriter;
@@ -99,7 +102,11 @@ impl Ingress {
             first_writer_day: WriterDay::default(),
             write_durations: Vec::new(),
             health: LeaderHealth::default(),
-            forward_queue: ForwardQueue::default(),
+            forward_queue: ForwardQueue {
+                submissions: Default::default(),
+                segments: SegmentWriter::new(config),
+                generation: 0,
+            },
             is_forward_due: false,
             forwarded_at: Instant(0),
             fold_requests: VecDeque::new(),
@@ -139,7 +146,10 @@ impl Ingress {
             self.checked_connections.insert(connection_id);
         }
         let has_v4_peers = replica.state.get_catalog().get_cluster_version() < ClusterVersion::V5;
-        for ReceivedSubmission { mut submission, mut copy, route, is_never_stored, is_urgent, .. } in submissions {
+        for ReceivedSubmission {
+            mut submission, mut copy, route, is_never_stored, is_urgent, separable_bytes, ..
+        } in submissions
+        {
             if has_v4_peers && let Some(converted) = v3::convert_for_peers(&submission) {
                 (submission, copy) = (converted.clone(), converted);
             }
@@ -163,7 +173,10 @@ impl Ingress {
                 submission.detach_from_arena();
             }
             let mut pending = Pending::new(now, connection_id, submission, route, accounted);
-            pending.is_never_stored = is_never_stored;
+            (pending.is_never_stored, pending.is_urgent) = (is_never_stored, is_urgent);
+            if separable_bytes > 0 {
+                pending.values = ValuePlacement::Undecided { separable_bytes };
+            }
             if accounted.has_credit() && matches!(pending.stage, Stage::LogOnly) {
                 pending.forward_copy(now, copy, &mut self.forward_queue);
                 if self.health < LeaderHealth::Unreachable
@@ -278,6 +291,7 @@ impl Ingress {
             self.answer_with_verdict(now, &pending, (&verdict, Some(position)), get_snapshot, replica, effects);
         }
         self.send_committed_run(run_connection_id, effects);
+        self.forward_queue.segments.budget.record_batch(batch.entries.len(), self.answered_usages.len());
         self.credits.release_usages(&self.answered_usages);
         self.answered_usages.clear();
         self.report_write_durations(effects);
@@ -337,6 +351,7 @@ impl Ingress {
             self.credits.get_base_class_cost() / 2,
             &replica.get_cursor(),
         );
+        self.forward_queue.segments.update_state(now, view.follower_count + 1, replica);
         self.direct_path.detection_delay = view.detection_delay;
         self.credits.set_leader_limit(view.grant.map(|grant| grant.limit), view.follower_count + 1);
         if let Some(grant) = view.grant
@@ -377,12 +392,30 @@ impl Ingress {
             self.inbox.run_due_work(now, pacing.inbox_interval, effects);
         }
         self.abort_list.run_due_work(now, effects);
+        self.run_segment_writer(now, view.follower_count + 1, replica, effects);
         self.is_forward_due = !self.forward_queue.submissions.is_empty()
             && effects.poll_deadline(now, self.forwarded_at + pacing.forward_interval);
         if self.is_forward_due {
             self.forwarded_at = now;
         }
         self.report_write_durations(effects);
+    }
+
+    pub fn get_segment_writer(&mut self) -> &mut SegmentWriter {
+        &mut self.forward_queue.segments
+    }
+
+    /// Forwards the writes that have left the segment writer.
+    fn run_segment_writer(&mut self, now: Instant, node_count: usize, replica: &Replica, effects: &mut Effects) {
+        self.forward_queue.segments.run_due_work(now, node_count, replica, effects);
+        while let Some((intent_id, stored)) = self.forward_queue.segments.finished.pop_front() {
+            if let Some(pending) = self.pending.get_mut(&intent_id)
+                && matches!(pending.values, ValuePlacement::Storing)
+            {
+                pending.values = stored.map_or(ValuePlacement::Inline, ValuePlacement::Stored);
+                pending.forward(now, &mut self.forward_queue);
+            }
+        }
     }
 
     fn report_write_durations(&mut self, effects: &mut Effects) {

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, KeyspaceId};
 use slotdb_format::model::{self, Insert, Route};
-use slotdb_format::time::Instant;
+use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::{ClientResponse, EncodedSubmission, get_timeout_ms};
 use slotdb_format::writer_day::WriterDay;
 
 use super::credits::AccountedUsage;
+use super::inline_budget::SeparableValues;
+use super::segment_writer::{SegmentWriter, StoredValues};
 use crate::inbox::{MAX_FOLD_AGE, SubmissionQueue};
 use crate::node::effects::Effects;
 
@@ -17,11 +19,24 @@ use crate::node::effects::Effects;
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The submissions that leave for the leader next.
-#[derive(Default)]
 pub(super) struct ForwardQueue {
     pub submissions: SubmissionQueue,
+    /// Has those that first wait for a segment.
+    pub segments: SegmentWriter,
     /// Incremented when every forwarded submission must be sent again.
     pub generation: u32,
+}
+
+/// Where the leader gets a submission's values.
+pub(super) enum ValuePlacement {
+    Inline,
+    /// The first attempt decides.
+    Undecided {
+        separable_bytes: u32,
+    },
+    /// The [`SegmentWriter`] has the submission, and its result is forwarded.
+    Storing,
+    Stored(Box<StoredValues>),
 }
 
 /// Whether the state had applied the id before the submission arrived.
@@ -65,6 +80,9 @@ pub(super) enum Stage {
 pub(super) struct Pending {
     pub submission: EncodedSubmission,
     pub stage: Stage,
+    pub values: ValuePlacement,
+    /// See [`model::Operation::is_urgent`].
+    pub is_urgent: bool,
     pub lookup: Lookup,
     pub forwarding: Forwarding,
     /// The PUT of a reserved object with this insert has started.
@@ -99,6 +117,8 @@ impl Pending {
             deadline: submission.get_deadline(now),
             submission,
             stage,
+            values: ValuePlacement::Inline,
+            is_urgent: false,
             lookup: Lookup::Needed,
             forwarding: Forwarding::NotSent,
             has_direct_put: false,
@@ -122,8 +142,40 @@ impl Pending {
             let deadline = if self.is_stored() { Instant::NEVER } else { self.deadline };
             let timeout_ms = get_timeout_ms(now, deadline.min(now + MAX_ATTEMPT_TIMEOUT));
             (self.forwarding, self.renewed_at) = (Forwarding::Sent { generation: queue.generation }, now);
-            queue.submissions.push(copy.with_timeout_ms(timeout_ms));
+            if let Some(submission) = self.place_values(now, copy, &mut queue.segments) {
+                queue.submissions.push(submission.with_timeout_ms(timeout_ms));
+            }
         }
+    }
+
+    /// What the leader gets in place of `copy`, or `None` while that waits for a segment.
+    fn place_values(
+        &mut self,
+        now: Instant,
+        copy: EncodedSubmission,
+        segments: &mut SegmentWriter,
+    ) -> Option<EncodedSubmission> {
+        let needs_segment = match &self.values {
+            ValuePlacement::Inline => return Some(copy),
+            &ValuePlacement::Undecided { separable_bytes: byte_count } => {
+                segments.needs_segment(now, SeparableValues { byte_count, is_urgent: self.is_urgent })
+            }
+            ValuePlacement::Storing => return None,
+            ValuePlacement::Stored(_) if self.has_expired_segment(segments.log_time) => segments.is_enabled(),
+            ValuePlacement::Stored(stored) => return Some(stored.submission.clone()),
+        };
+        if !needs_segment {
+            self.values = ValuePlacement::Inline;
+            return Some(copy);
+        }
+        self.values = ValuePlacement::Storing;
+        segments.add_submission(copy, self.is_urgent);
+        None
+    }
+
+    /// The leader drops such an attempt without a verdict.
+    pub fn has_expired_segment(&self, log_time: Timestamp) -> bool {
+        matches!(&self.values, ValuePlacement::Stored(stored) if log_time > stored.expires_at)
     }
 
     pub fn forward_once(&mut self, now: Instant, queue: &mut ForwardQueue) {
@@ -200,7 +252,7 @@ impl Pending {
             && let model::Operation::Insert(insert) = &mut submission.intent.operation
         {
             insert.table_id = Some(table_id);
-            self.submission = EncodedSubmission::from(&submission);
+            (self.submission, self.values) = (EncodedSubmission::from(&submission), ValuePlacement::Inline);
         }
     }
 

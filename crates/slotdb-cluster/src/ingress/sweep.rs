@@ -15,7 +15,7 @@ use crate::election::leader_view::LeaderHealth;
 use crate::node::effects::Effects;
 use crate::replica::Replica;
 
-const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// Under a millisecond of work if every one is resent or dropped.
 pub(super) const MAX_STEP_SUBMISSIONS: usize = 2048;
 
@@ -66,6 +66,7 @@ impl Ingress {
         due_ids.into_iter().for_each(|intent_id| self.sweep_submission(now, intent_id, replica, effects));
         if self.sweep.unvisited.is_none() {
             self.inbox.retain_pending(|intent_id| self.pending.contains_key(intent_id));
+            self.forward_queue.segments.retain_pending(|intent_id| self.pending.contains_key(intent_id));
             self.direct_writer.retain_storing(&self.pending);
         }
         if self.sweep.unvisited.is_some() || now >= self.sweep.due_at {
@@ -80,6 +81,7 @@ impl Ingress {
     fn needs_resend(&self, now: Instant, pending: &Pending) -> bool {
         matches!(pending.forwarding, Forwarding::Sent { generation } if generation != self.forward_queue.generation)
             || pending.is_renewal_due(now)
+            || pending.has_expired_segment(self.forward_queue.segments.log_time)
     }
 
     fn needs_route(&self, pending: &Pending) -> bool {

@@ -16,6 +16,8 @@ pub struct ReceivedSubmission {
     pub is_never_stored: bool,
     /// See [`slotdb_format::model::Operation::is_urgent`].
     pub is_urgent: bool,
+    /// See [`slotdb_format::model::Operation::get_separable_bytes`].
+    pub separable_bytes: u32,
 }
 
 impl ReceivedSubmission {
@@ -27,13 +29,16 @@ impl ReceivedSubmission {
             checks_repeats: false,
             is_never_stored: false,
             is_urgent: false,
+            separable_bytes: 0,
         }
     }
 
     /// `timeout_ms` is as in [`EncodedSubmission::with_timeout_ms`].
-    pub fn from_decoded(submission: &Submission, route: Route, timeout_ms: u32) -> Self {
+    pub fn from_decoded(submission: &Submission, route: Route, timeout_ms: u32, min_value_bytes: usize) -> Self {
         let encoded = EncodedSubmission::from(submission).with_timeout_ms(timeout_ms);
-        Self { is_urgent: submission.intent.operation.is_urgent(), ..Self::new(encoded, route) }
+        let operation = &submission.intent.operation;
+        let separable_bytes = operation.get_separable_bytes(min_value_bytes) as u32;
+        Self { is_urgent: operation.is_urgent(), separable_bytes, ..Self::new(encoded, route) }
     }
 
     /// With `checks_repeats`, each repeated verdict of the connection that shows any data is a [`crate::VerdictJob`].

@@ -9,6 +9,8 @@ use slotdb_format::time::{Instant, StoreClockSample};
 use slotdb_log::{SlotPolicy, ZonalPolicy};
 use slotdb_txn::scheduler::SchedulerLimits;
 
+use crate::SegmentPolicy;
+
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
     /// Random, and new in each run of the process. Also seeds the node's backoff jitter.
@@ -28,6 +30,8 @@ pub struct NodeTuning {
     /// The zonal buckets in which this node commits while it leads. They cut the commit latency to that of their PUT.
     /// It is off by default because it needs three more buckets; set it where they exist. See `journal/zonal-commits.md`.
     pub zonal_policy: Option<ZonalPolicy>,
+    /// Which values this node stores in segments. With `None` all are inline. See `journal/segments.md`.
+    pub segment_policy: Option<SegmentPolicy>,
     /// Submissions past either limit are refused. Credit gives one connection at most half of each in a size class.
     pub max_pending_intents: usize,
     pub max_pending_bytes: usize,
@@ -59,6 +63,11 @@ pub struct NodeTuning {
 }
 
 impl NodeTuning {
+    /// For [`slotdb_format::model::Operation::get_separable_bytes`].
+    pub fn get_min_separated_bytes(&self) -> usize {
+        self.segment_policy.map_or(usize::MAX, |policy| policy.min_value_bytes)
+    }
+
     /// A batch gets older than its slot's longest wait only while the log is stalled.
     pub(crate) fn get_scheduler_limits(&self) -> SchedulerLimits {
         let max_batch_age = self.slot_policy.max_slot_wait.max(self.slot_policy.slot_interval) * 2;
@@ -76,6 +85,7 @@ impl Default for NodeTuning {
         Self {
             slot_policy: SlotPolicy::default(),
             zonal_policy: None,
+            segment_policy: Some(SegmentPolicy::default()),
             max_pending_intents: 262_144,
             max_pending_bytes: 256 << 20,
             layer_bytes: 64 << 20,

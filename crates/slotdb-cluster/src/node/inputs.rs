@@ -112,6 +112,7 @@ impl Node {
                 self.reads.handle_retry((instant, &self.clock), *retry, &self.replica, &mut self.effects)
             }
             Input::Decoded(result) => self.replica.replay.handle_decoded(result),
+            Input::SegmentBuilt(result) => self.ingress.get_segment_writer().handle_built(result),
             Input::Checkpoint(checkpoint) => self.replica.offer_checkpoint(checkpoint),
             Input::Shutdown => self.stop(Ok(())),
         }
@@ -129,17 +130,19 @@ impl Node {
     pub(crate) fn handle_client_request(&mut self, now: Now, connection_id: ConnectionId, request: ClientRequest) {
         let instant = now.instant;
         let (replica, effects) = (&mut self.replica, &mut self.effects);
+        let min_value_bytes = self.config.tuning.get_min_separated_bytes();
         match request {
             ClientRequest::Submit { submission, route } => {
-                let submissions = vec![ReceivedSubmission::from_decoded(&submission, route, u32::MAX)];
+                let submissions = vec![ReceivedSubmission::from_decoded(&submission, route, u32::MAX, min_value_bytes)];
                 self.ingress.handle_submissions(instant, (connection_id, false), submissions, replica, effects);
             }
             ClientRequest::SubmitWithTimeout { timeout_ms, route, submission } => {
-                let submissions = vec![ReceivedSubmission::from_decoded(&submission, route, timeout_ms)];
+                let submissions =
+                    vec![ReceivedSubmission::from_decoded(&submission, route, timeout_ms, min_value_bytes)];
                 self.ingress.handle_submissions(instant, (connection_id, true), submissions, replica, effects);
             }
             ClientRequest::AbortUnstored { timeout_ms, submission } => {
-                let mut abort = ReceivedSubmission::from_decoded(&submission, Route::Log, timeout_ms);
+                let mut abort = ReceivedSubmission::from_decoded(&submission, Route::Log, timeout_ms, min_value_bytes);
                 abort.is_never_stored = true;
                 self.ingress.handle_submissions(instant, (connection_id, true), vec![abort], replica, effects);
             }
@@ -233,6 +236,9 @@ impl Node {
         match (operation, &mut self.role) {
             (Operation::ReadLog(tag), _) => self.replica.reader.handle_response(instant, tag, response)?,
             (Operation::WriteInbox(tag), _) => self.ingress.handle_inbox_response(instant, tag, &response),
+            (Operation::WriteSegment(tag), _) => {
+                self.ingress.get_segment_writer().handle_response(instant, tag, &response, &mut self.effects)
+            }
             (Operation::ReadAbortList(tag), _) => self.ingress.abort_list.handle_response(instant, tag, response)?,
             (Operation::WriteReserved { request_number }, _) => {
                 self.ingress.handle_reserved_put(request_number, &response)

@@ -14,7 +14,7 @@ use slotdb_txn::{Checkpoint, LoadRequest, LoadedRecords, SealedLayer};
 
 use crate::ingress::write_runs::{CommittedRun, ReceivedSubmission};
 use crate::wire::PeerMessage;
-use crate::{DecodeJob, DecodeResult, ReadJob, ReadRetry, VerdictJob, WatchUpdate};
+use crate::{DecodeJob, DecodeResult, ReadJob, ReadRetry, SegmentJob, SegmentResult, VerdictJob, WatchUpdate};
 
 /// Matches the completion of a store request or a load, or the report of a scheduler, to its start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -85,6 +85,7 @@ pub enum Input {
         report: Report,
     },
     Decoded(DecodeResult),
+    SegmentBuilt(SegmentResult),
     RetryRead(Box<ReadRetry>),
     /// A published checkpoint, opened. The node ignores one that is not newer than its own.
     Checkpoint(Checkpoint),
@@ -137,6 +138,8 @@ pub enum Output {
     StopScheduler,
     /// Run [`DecodeJob::execute`] off the node's thread, and give its result as [`Input::Decoded`].
     Decode(DecodeJob),
+    /// Run [`SegmentJob::execute`] on a thread that no hold needs, and give its result as [`Input::SegmentBuilt`].
+    BuildSegment(SegmentJob),
     /// Run [`ReadJob::execute`] off the node's thread and act on its [`crate::ReadOutcome`].
     ExecuteRead(Box<ReadJob>),
     /// Give it to the node's [`crate::WatchHub`], in order, and run that off the node's thread.

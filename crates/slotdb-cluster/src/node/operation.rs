@@ -1,6 +1,7 @@
 //! The purpose of each store request and load in flight, by which its result finds the component that started it.
 
 use slotdb_format::ids::{IntentId, SlotNumber};
+use slotdb_format::segment::SegmentName;
 use slotdb_format::store::InboxName;
 use slotdb_format::stored::abort_list::AbortList;
 use slotdb_format::stored::clock_log::InvalidTimes;
@@ -10,6 +11,7 @@ use slotdb_log::{EpochTag, ReaderTag};
 pub(crate) enum Operation {
     ReadLog(ReaderTag),
     WriteInbox(InboxTag),
+    WriteSegment(SegmentTag),
     ReadAbortList(AbortListTag),
     Resolve(ResolverTag),
     Retire(ResolverTag),
@@ -60,6 +62,16 @@ pub(crate) struct InboxTag {
     /// The same for every attempt at one object.
     pub object_number: u64,
     pub name: InboxName,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct SegmentTag {
+    /// The same for every attempt at one segment.
+    pub group_number: u64,
+    /// Includes this attempt.
+    pub attempt_count: u32,
+    pub name: SegmentName,
+    pub sent_at: Instant,
 }
 
 #[derive(Clone, Copy)]

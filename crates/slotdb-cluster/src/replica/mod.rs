@@ -261,6 +261,12 @@ impl Replica {
             && self.state.get_position() > self.state.get_checkpoint().cursor.head.position
     }
 
+    /// The size of the values in segments that wait for a checkpoint.
+    pub fn get_unflushed_bytes(&self) -> usize {
+        let is_unflushed = self.state.get_position() > self.state.get_checkpoint().cursor.head.position;
+        if is_unflushed { self.state.get_referenced_bytes() } else { 0 }
+    }
+
     /// Garbage collection may have deleted the checkpoint, and then no retry succeeds before a newer one is open.
     pub fn handle_failed_load(&mut self, now: Instant, effects: &mut Effects) {
         if now >= self.next_reload_at {
@@ -352,7 +358,8 @@ impl Replica {
         }
         let growth = if self.needs_checkpoint() { MAX_LAYER_GROWTH } else { 1 };
         let is_sealing = self.state.get_position() > self.sealed_position
-            && (self.state.get_unsealed_bytes() >= self.tuning.layer_bytes.saturating_mul(growth)
+            && (self.state.get_unsealed_bytes() + self.state.get_unsealed_referenced_bytes()
+                >= self.tuning.layer_bytes.saturating_mul(growth)
                 || now - self.layer_started_at >= self.tuning.layer_age
                 || self.is_checkpoint_overdue(log_time));
         if is_sealing {

@@ -2,13 +2,20 @@
 //!
 //! A new kind is a variant at the end of [`PeerRequest`] and of [`PeerResponse`], and a handler in each driver.
 
+use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Either, ready, select};
 use serde::{Deserialize, Serialize};
 use slotdb_format::ids::NodeId;
+use slotdb_format::segment::SegmentName;
 use slotdb_format::store_proxy::{ProxyRequest, ProxyResponse};
+
+use super::STANDBY_PING_INTERVAL;
 
 /// The limit on the encoding of a request or a response.
 pub const MAX_PEER_MESSAGE_BYTES: usize = 128 << 20;
@@ -20,6 +27,10 @@ pub enum PeerRequest {
     /// A flush or merge job, as `slotdb-checkpoint` encodes it.
     Job(Bytes),
     Store(ProxyRequest),
+    ReadSegment {
+        name: SegmentName,
+        range: Range<u64>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +38,8 @@ pub enum PeerResponse {
     Echo(Bytes),
     Job(Bytes),
     Store(ProxyResponse),
+    /// `None` unless the node has the range in memory.
+    Segment(Option<Bytes>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -92,4 +105,25 @@ pub fn send_job(client: &dyn PeerClient, address: &str, job: Bytes) -> BoxFuture
             _ => Err("the node answered a job with a response of another kind".to_owned()),
         }
     })
+}
+
+/// Asks the node that has written the segment `name` for `range` of it. Gives `None` if that takes about as long as a GET.
+pub fn read_from_writer<T: Future<Output = ()> + Send + 'static>(
+    client: &dyn PeerClient,
+    name: SegmentName,
+    range: Range<u64>,
+    start_timer: impl FnOnce(Duration) -> T,
+) -> BoxFuture<'static, Option<Bytes>> {
+    let members = client.get_members();
+    let is_writer = |member: &&Member| SegmentName::get_source(member.node_id) == name.source;
+    let Some(writer) = members.iter_others().find(is_writer) else { return ready(None).boxed() };
+    let response = client.send_request(&writer.address, PeerRequest::ReadSegment { name, range });
+    let timer = start_timer(STANDBY_PING_INTERVAL * 2);
+    async move {
+        match select(response, pin!(timer)).await {
+            Either::Left((Ok(PeerResponse::Segment(bytes)), _)) => bytes,
+            _ => None,
+        }
+    }
+    .boxed()
 }

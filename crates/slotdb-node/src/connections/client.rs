@@ -77,7 +77,12 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, grant:
     let mut client_connection = ClientConnection {
         context,
         connection_id,
-        checker: SubmissionChecker::new(access.clone(), owner, context.runtimes.client.clone()),
+        checker: SubmissionChecker::new(
+            access.clone(),
+            owner,
+            context.options.tuning.get_min_separated_bytes(),
+            context.runtimes.client.clone(),
+        ),
         unconfirmed_grant_at: matches!(access, Access::Named { .. }).then_some(granted_at),
         access,
         filter,

@@ -24,8 +24,8 @@ const FOREIGN_ID: &str = "using an id that its clients did not create; use that 
 const UNTAGGED_ID: &str = "using an id without the tag of a token, as clients before release 0.4.0 create; \
                            upgrade the client, and resolve such an id with a read-write token";
 
-/// Whether the submission is urgent. The outer error is a malformed encoding, which closes the connection.
-type CheckResult = Result<Result<bool, RequestError>, DecodeError>;
+/// Whether the submission is urgent, and its separable bytes. The outer error is a malformed encoding, which closes the connection.
+type CheckResult = Result<Result<(bool, u32), RequestError>, DecodeError>;
 
 #[derive(Default)]
 pub(super) struct CheckedSubmissions {
@@ -37,6 +37,7 @@ pub(super) struct CheckedSubmissions {
 struct Caller {
     access: Access,
     owner: Option<WriterOwner>,
+    min_separated_bytes: usize,
 }
 
 pub(super) struct SubmissionChecker {
@@ -51,10 +52,10 @@ pub(super) struct SubmissionChecker {
 }
 
 impl SubmissionChecker {
-    pub fn new(access: Access, owner: Option<WriterOwner>, runtime: Handle) -> Self {
+    pub fn new(access: Access, owner: Option<WriterOwner>, min_separated_bytes: usize, runtime: Handle) -> Self {
         let (checked, unchecked) = Default::default();
         Self {
-            caller: Caller { access, owner },
+            caller: Caller { access, owner, min_separated_bytes },
             runtime,
             checked,
             decode_error: None,
@@ -103,8 +104,8 @@ impl SubmissionChecker {
 
     fn record_result(&mut self, mut submission: ReceivedSubmission, result: CheckResult) {
         match result {
-            Ok(Ok(is_urgent)) => {
-                submission.is_urgent = is_urgent;
+            Ok(Ok(properties)) => {
+                (submission.is_urgent, submission.separable_bytes) = properties;
                 self.checked.valid.push(submission.with_checked_repeats(self.caller.is_named()));
             }
             Ok(Err(error)) => self.checked.failed.push((submission.get_encoded().get_id(), error)),
@@ -135,7 +136,8 @@ fn check_encoded(submission: &EncodedSubmission, caller: &Caller, sample: Option
     if let (Ok(()), Some(sample)) = (&result, sample) {
         sample.record_operation(&decoded.intent.operation);
     }
-    Ok(result.map(|()| decoded.intent.operation.is_urgent()))
+    let operation = &decoded.intent.operation;
+    Ok(result.map(|()| (operation.is_urgent(), operation.get_separable_bytes(caller.min_separated_bytes) as u32)))
 }
 
 fn check_submission(submission: &Submission, caller: &Caller) -> Result<(), RequestError> {

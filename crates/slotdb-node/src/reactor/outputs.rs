@@ -5,7 +5,7 @@ use std::sync::Arc;
 use slotdb_cluster::wire::PeerMessage;
 use slotdb_cluster::{CloseCause, DecodeJob, Input, Node, OperationId, Output, PeerLink};
 use slotdb_format::collections::HashMap;
-use slotdb_format::store::StoreRequest;
+use slotdb_format::store::{ObjectName, StoreRequest};
 use slotdb_txn::LoadRequest;
 use tokio::sync::mpsc;
 use tokio::sync::mpsc::error::TrySendError;
@@ -16,12 +16,14 @@ use crate::connections::{self, ResponseBatcher};
 use crate::context::Context;
 use crate::inputs::Event;
 use crate::reads::start_reads;
+use crate::segments::Segments;
 use crate::watches::WatchThread;
 
 pub struct Outputs {
     context: Arc<Context>,
     checkpoints: Checkpoints,
     responses: ResponseBatcher,
+    segments: Segments,
     /// Dropping a sender closes its link after the queued messages.
     links: HashMap<PeerLink, mpsc::Sender<PeerMessage>>,
     scheduler: Option<SchedulerThread>,
@@ -33,6 +35,7 @@ impl Outputs {
     pub fn new(context: Arc<Context>, checkpoints: Checkpoints) -> Self {
         Self {
             responses: ResponseBatcher::start(&context),
+            segments: Segments::new(context.clone(), checkpoints.service.get_segment_fetcher()),
             context,
             checkpoints,
             links: HashMap::default(),
@@ -71,6 +74,11 @@ impl Outputs {
                 }
                 Output::Send { link, message } => self.send_message(link, message),
                 Output::Disconnect(link) => drop(self.remove_link(link)),
+                Output::Store {
+                    operation_id,
+                    request: StoreRequest::Put { name: ObjectName::Segment(name), mut chunks, .. },
+                } => self.segments.start_put(operation_id, name, chunks.pop().expect("a segment is one chunk")),
+                Output::BuildSegment(job) => self.segments.start_job(job),
                 Output::Store { operation_id, request } => self.start_store_request(operation_id, request),
                 Output::Load { operation_id, request } => self.start_load(operation_id, request),
                 Output::StartScheduler { operation_id, scheduler } => {

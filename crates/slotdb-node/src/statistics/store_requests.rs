@@ -12,7 +12,7 @@ use slotdb_store::ZonalBuckets;
 
 use super::counters::convert_histogram;
 
-const OPERATIONS: [&str; 6] = ["put", "get", "list", "delete", "zonal_put", "zonal_get"];
+const OPERATIONS: [&str; 7] = ["put", "get", "list", "delete", "zonal_put", "zonal_get", "segment_put"];
 const BUCKETS_SECONDS: [f64; 15] =
     [0.005, 0.01, 0.015, 0.025, 0.04, 0.06, 0.08, 0.1, 0.15, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
 
@@ -26,7 +26,8 @@ pub struct StoreRequests {
 
 impl Default for StoreRequests {
     fn default() -> Self {
-        let options = HistogramOpts::new("store_request_duration_seconds", "Requests of the log, inbox and lease");
+        let options =
+            HistogramOpts::new("store_request_duration_seconds", "Requests of the log, inbox, lease and segments");
         let durations = HistogramVec::new(options.buckets(BUCKETS_SECONDS.to_vec()), &["operation"]);
         let (failure_counts, started_at, request_count) = Default::default();
         Self {
@@ -49,9 +50,18 @@ impl StoreRequests {
             (StoreRequest::ListInbox, _) => "list",
             (StoreRequest::Delete(_), _) => "delete",
         };
+        self.measure_request(operation, buckets.execute(request)).await
+    }
+
+    /// As [`Self::execute_request`], for one of `OPERATIONS`.
+    pub async fn measure_request(
+        &self,
+        operation: &str,
+        request: impl Future<Output = StoreResponse>,
+    ) -> StoreResponse {
         let (number, started_at) = (self.request_count.fetch_add(1, Relaxed), Instant::now());
         self.started_at.lock().insert(number, started_at);
-        let response = buckets.execute(request).await;
+        let response = request.await;
         self.started_at.lock().remove(&number);
         self.durations.with_label_values(&[operation]).observe(started_at.elapsed().as_secs_f64());
         if response == StoreResponse::Failed {

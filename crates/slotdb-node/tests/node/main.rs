@@ -4,6 +4,7 @@ mod cluster;
 mod fairness;
 mod limits;
 mod reads;
+mod segments;
 mod startup;
 mod store_routes;
 

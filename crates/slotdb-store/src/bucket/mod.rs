@@ -82,7 +82,7 @@ use store_clock::StoreClock;
 use transport::Connector;
 
 /// A request's timeout grows with its size at this rate.
-const MIN_TRANSFER_BYTES_PER_SECOND: f64 = 2e6;
+pub(crate) const MIN_TRANSFER_BYTES_PER_SECOND: f64 = 2e6;
 
 /// Clones share connections, counters and rate limits.
 #[derive(Clone)]

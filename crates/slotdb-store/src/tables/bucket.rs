@@ -60,7 +60,17 @@ pub async fn read_available_bytes(
     range: Range<u64>,
     priority: ReadPriority,
 ) -> Result<Bytes, TableError> {
-    let (path, byte_count) = (&name.to_string(), range.end - range.start);
+    read_budgeted_range(client, &name.to_string(), range, priority).await.map_err(|error| to_table_error(name, error))
+}
+
+/// As [`read_available_bytes`], for any object.
+pub async fn read_budgeted_range(
+    client: &ObjectClient,
+    path: &str,
+    range: Range<u64>,
+    priority: ReadPriority,
+) -> Result<Bytes, StorageError> {
+    let byte_count = range.end - range.start;
     let budget = client.get_read_budgets().get_budget(priority, byte_count);
     let class = match priority {
         ReadPriority::SmallWrite | ReadPriority::Interactive | ReadPriority::Bulk => RequestClass::Foreground,
@@ -74,7 +84,7 @@ pub async fn read_available_bytes(
         if matches!(class, RequestClass::Foreground) {
             client.counters.count_cache_miss(started_at.elapsed());
         }
-        result.map_err(|error| to_table_error(name, error))
+        result
     };
     if byte_count <= MAX_REQUEST_BYTES {
         return read_part(range.start).await;

@@ -7,6 +7,7 @@ mod tests;
 
 use std::sync::Arc;
 
+pub(crate) use bucket::read_budgeted_range;
 use disk_cache::{DiskCache, UnopenedCache};
 use slotdb_lsm::table::{TableCache, TableStore};
 

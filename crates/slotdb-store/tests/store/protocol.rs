@@ -83,7 +83,7 @@ impl CheckpointBucket for PausingBucket {
 #[tokio::test]
 async fn a_checkpointer_and_collector_may_crash_or_resume_at_every_request() {
     for (resumes, request_index) in
-        [false, true].into_iter().flat_map(|resumes| (0..16).map(move |index| (resumes, index)))
+        [false, true].into_iter().flat_map(|resumes| (0..17).map(move |index| (resumes, index)))
     {
         let mut database = TestDatabase::create().await;
         database.run_rounds(4).await;
@@ -104,7 +104,7 @@ async fn a_checkpointer_and_collector_may_crash_or_resume_at_every_request() {
             () = bucket.paused.notified() => true,
         };
         assert!(is_paused || request_index > 8, "the process made only {request_index} requests");
-        assert!(!is_paused || request_index < 15, "the process makes more requests than the test covers");
+        assert!(!is_paused || request_index < 16, "the process makes more requests than the test covers");
         database.assert_recoverable().await;
         database.run_rounds(6).await;
 

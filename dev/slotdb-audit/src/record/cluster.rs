@@ -201,6 +201,9 @@ impl Cluster {
         options.security = self.get_security_directory().as_deref().map(slotdb_node::Security::load).transpose()?;
         options.storage.history_retention = Duration::from_millis(self.options.history_retention_ms);
         options.tuning.layer_age = Duration::from_millis(self.options.layer_age_ms);
+        if self.options.segments {
+            options.tuning.segment_policy = Some(slotdb_node::SegmentPolicy::EVERY_VALUE);
+        }
         Ok(options)
     }
 
@@ -289,6 +292,9 @@ impl Cluster {
         command.args(["--history-retention-ms", &retention_ms.to_string()]);
         command.args(["--layer-age-ms", &self.options.layer_age_ms.to_string()]);
         command.arg("--cache-directory").arg(self.get_node_path(index, "cache"));
+        if self.options.segments {
+            command.args(["--segments", "all"]);
+        }
         if self.options.purge {
             // The search after the purge reads the whole sparse file.
             command.args(["--disk-cache-mib", "64"]);

@@ -72,6 +72,9 @@ pub struct RecordOptions {
     /// The interval between checkpoints.
     #[arg(long, default_value_t = 1000)]
     pub layer_age_ms: u64,
+    /// Put every value into a segment.
+    #[arg(long)]
+    pub segments: bool,
     /// Writes that one client starts at once, a third into the run. Over 262,144 make it change its writer id.
     #[arg(long, default_value_t = 0)]
     pub burst_writes: usize,

@@ -15,6 +15,7 @@ mod reads;
 mod rejections;
 mod replay;
 mod schemas;
+mod segments;
 mod selection;
 mod statistics;
 mod tables;
@@ -83,6 +84,7 @@ pub struct Oracle {
     hashed_expiry_position: Option<Position>,
     evaluator: Evaluator,
     objects: ObjectIndex,
+    segments: segments::SegmentIndex,
     removals: watches::Removals,
     intents: BTreeMap<IntentId, IntentRecord>,
     /// The inserts that are acknowledged as stored and not logged.
@@ -283,9 +285,9 @@ impl Oracle {
     }
 
     fn apply_batch(&mut self, encoded: EncodedBatch) -> CheckResult {
-        let (header, batch) = match (encoded.header, encoded.decode()) {
-            (header, Ok(sealed)) => (header, sealed.batch),
-            (_, Err(error)) => fail!(LogOrder, "a committed batch is undecodable: {error}"),
+        let CommittedBatch { header, batch } = match encoded.decode() {
+            Ok(sealed) => self.inline_batch((&sealed).into())?,
+            Err(error) => fail!(LogOrder, "a committed batch is undecodable: {error}"),
         };
         self.time_model.check_batch_time(self.now, batch.time)?;
         let origins = batch.iter_entries().filter_map(|(_, entry)| entry.origin);

@@ -10,6 +10,7 @@ use slotdb_format::codec::{ObjectKind, decode_object};
 use slotdb_format::ids::{EpochId, IntentId, Position, SlotNumber};
 use slotdb_format::log::{FENCE_OBJECT, Floor, Slot, StateKey, ZonalBucketId};
 use slotdb_format::model::{Operation, Submission};
+use slotdb_format::segment::{SEGMENT_DIRECTORY, SegmentName};
 use slotdb_format::store::{INBOX_DIRECTORY, LOG_DIRECTORY, ObjectName, parse_zonal_path};
 
 use super::archive::ArchiveIndex;
@@ -97,8 +98,15 @@ impl Oracle {
             None if object.path.starts_with(ARCHIVE_DIRECTORY) => ArchiveIndex::get_position(&object.path) < position,
             None => !retained_paths.contains(&object.path),
         };
-        let directories =
-            [LOG_DIRECTORY, INBOX_DIRECTORY, TABLE_DIRECTORY, CHECKPOINT_DIRECTORY, ARCHIVE_DIRECTORY, ZONES_DIRECTORY];
+        let directories = [
+            LOG_DIRECTORY,
+            INBOX_DIRECTORY,
+            TABLE_DIRECTORY,
+            CHECKPOINT_DIRECTORY,
+            ARCHIVE_DIRECTORY,
+            ZONES_DIRECTORY,
+            SEGMENT_DIRECTORY,
+        ];
         let mut objects = directories.into_iter().flat_map(|directory| bucket.list_objects(directory, None));
         objects.find(is_garbage).map(|object| object.path)
     }
@@ -110,6 +118,10 @@ impl Oracle {
         }
         if let Some(name) = parse_zonal_name(&path) {
             return self.check_zonal_change(name, bytes);
+        }
+        if let Some(name) = SegmentName::parse_path(&path) {
+            let floor_cursor = self.objects.retained_checkpoints.last().map(|(_, record)| record.history.floor_cursor);
+            return self.check_segment_change(name, bytes, floor_cursor.unwrap_or_default().head.position);
         }
         match (parse_slot_number(&path), bytes) {
             (Some(slot_number), Some(bytes)) => {
@@ -207,6 +219,7 @@ impl Oracle {
             .is_some_and(|(_, parent)| parent.history.purge.finished_position < finished_position)
         {
             self.statistics.finished_purge_count += 1;
+            self.check_purged_segments(finished_position)?;
             let oldest = record.get_oldest_head();
             require!(
                 oldest.position >= finished_position,

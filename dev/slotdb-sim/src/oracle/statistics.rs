@@ -65,6 +65,12 @@ define_statistics! {
     /// Requests of all nodes for slots, and for inbox objects.
     slot_read_count,
     inbox_write_count,
+    segment_count,
+    /// Committed values that were in a segment.
+    reference_count,
+    deleted_segment_count,
+    /// Deleted segments that no batch has referenced.
+    unreferenced_segment_count,
     checkpoint_count,
     /// See `JobCounters`.
     flush_job_count,

@@ -424,7 +424,8 @@ impl Machine {
                     }
                     let lease = context.environment.store.bucket.get_object(&ObjectName::Lease.to_string()).cloned();
                     let legacy_clock = LegacyClock { lease, ..LegacyClock::default() };
-                    process.node = Some(Box::new(Node::new(now, config, checkpoint, legacy_clock)));
+                    let node = process.node.insert(Box::new(Node::new(now, config, checkpoint, legacy_clock)));
+                    node.set_segment_reader(process.tasks.segments.clone());
                 }
                 (None, _) => unreachable!("only a checkpoint is opened before the node starts"),
             }
@@ -531,6 +532,9 @@ impl Process {
                         statistics.slot_read_count += 1
                     }
                     StoreRequest::Put { name: ObjectName::Inbox(_), .. } => statistics.inbox_write_count += 1,
+                    StoreRequest::Put { name: ObjectName::Segment(name), ref chunks, .. } => {
+                        self.tasks.segments.insert_segment(name, chunks.concat().into())
+                    }
                     StoreRequest::Get(ObjectName::Zonal { .. }) => statistics.zonal_read_count += 1,
                     _ => {}
                 }
@@ -549,6 +553,9 @@ impl Process {
             Output::StopScheduler => self.scheduler = None,
             Output::Decode(job) => {
                 self.tasks.start_task(async move { TaskResult::Input(Input::Decoded(job.execute())) })
+            }
+            Output::BuildSegment(job) => {
+                self.tasks.start_task(async move { TaskResult::Input(Input::SegmentBuilt(job.execute())) })
             }
             Output::ExecuteRead(job) => self.tasks.start_task(async move { TaskResult::Read(job.execute().await) }),
             Output::UpdateWatches(update) => self.watches.send_update(*update),

@@ -14,9 +14,9 @@ use futures::future::{Either, LocalBoxFuture, select};
 use futures::task::LocalSpawnExt;
 use slotdb_checkpoint::{
     ArchiveWriter, CheckpointRecord, Checkpointer, CollectionProgress, Collector, JobCounters, JobWorker, LayerMailbox,
-    Publication, Retention, StorageError, ZonalCollector, read_newest,
+    Publication, Retention, SegmentFetcher, StorageError, ZonalCollector, read_newest,
 };
-use slotdb_cluster::wire::requests::{PeerRequest, PeerResponse};
+use slotdb_cluster::wire::requests::{PeerRequest, PeerResponse, read_from_writer};
 use slotdb_cluster::{Input, ReadOutcome, VerdictJob};
 use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::model::ReadRequest;
@@ -66,6 +66,7 @@ pub struct Tasks {
     pub store_routes: StoreRoutes,
     pub peer_client: Arc<QueueingPeerClient>,
     pub cache: Arc<TableCache>,
+    pub segments: Arc<SegmentFetcher>,
     history: Rc<History<BucketClient>>,
     /// `None` while a checkpoint is being written.
     checkpointer: Option<Box<Checkpointer>>,
@@ -91,14 +92,16 @@ impl Tasks {
         let run_writer = RunWriter::new(settings.tree, cache.clone(), spawners, first_table_id);
         let archive_writer =
             ArchiveWriter::new(settings.archive, Arc::new(bucket.clone()), engine_tasks.clone(), first_table_id);
+        let peer_client: Arc<QueueingPeerClient> = Arc::default();
+        let segments = SegmentFetcher::new(Arc::new(bucket.clone()), settings.cache_bytes);
+        let (client, clock) = (peer_client.clone(), bucket.clone());
+        segments.set_peers(Box::new(move |name, range| {
+            read_from_writer(&*client, name, range, |timeout| clock.start_timer(timeout))
+        }));
+        let history = History::new(bucket.clone(), cache.clone(), settings.history_step_bytes);
         let mailbox = Arc::<LayerMailbox>::default();
-        let (peer_client, job_counters) = (Arc::<QueueingPeerClient>::default(), Arc::<JobCounters>::default());
-        let job_worker = JobWorker::new(
-            run_writer,
-            archive_writer,
-            Arc::new(slotdb_lsm::segments::NoSegments),
-            job_counters.clone(),
-        );
+        let job_counters = Arc::<JobCounters>::default();
+        let job_worker = JobWorker::new(run_writer, archive_writer, segments.clone(), job_counters.clone());
         let network = SimulatedJobNetwork { peer_client: peer_client.clone(), clock: bucket.clone() };
         let mut checkpointer = Checkpointer::new(job_worker.clone(), Some(Arc::new(network)), retention);
         checkpointer.set_job_config(settings.jobs);
@@ -110,7 +113,8 @@ impl Tasks {
             peer_client,
             job_worker,
             job_counters,
-            history: Rc::new(History::new(bucket.clone(), cache.clone(), settings.history_step_bytes)),
+            history: Rc::new(history.with_segment_fetcher(segments.clone())),
+            segments,
             bucket,
             cache,
             checkpointer: Some(Box::new(checkpointer)),
@@ -140,6 +144,9 @@ impl Tasks {
             }
             PeerRequest::Store(request) => {
                 self.store_routes.execute_for_peer(request).map(PeerResponse::Store).boxed_local()
+            }
+            PeerRequest::ReadSegment { name, range } => {
+                std::future::ready(PeerResponse::Segment(self.segments.find_cached_range(name, range))).boxed_local()
             }
         }
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use slotdb_checkpoint::{CHECKPOINT_DIRECTORY, TABLE_DIRECTORY};
 use slotdb_format::log::{FENCE_OBJECT, Slot};
+use slotdb_format::segment::SEGMENT_DIRECTORY;
 use slotdb_format::store::{INBOX_DIRECTORY, ObjectName};
 
 use crate::environment::Command;
@@ -15,6 +16,7 @@ pub enum CommandKind {
     PutClaim,
     PutData,
     PutInbox,
+    PutSegment,
     PutTable,
     PutCheckpoint,
     PutFloor,
@@ -30,7 +32,7 @@ pub enum CommandKind {
 
 impl CommandKind {
     pub const ZONAL: [Self; 3] = [Self::PutZonalFence, Self::PutZonalData, Self::GetZonal];
-    /// Those of a database without zonal buckets.
+    /// Those of a database without zonal buckets or segments.
     pub const ALL: [Self; 12] = [
         Self::PutFence,
         Self::PutClaim,
@@ -61,6 +63,7 @@ impl CommandKind {
                     Slot::Data { .. } => Self::PutData,
                 },
                 None if path.starts_with(INBOX_DIRECTORY) => Self::PutInbox,
+                None if path.starts_with(SEGMENT_DIRECTORY) => Self::PutSegment,
                 None if path.starts_with(TABLE_DIRECTORY) => Self::PutTable,
                 None if path.starts_with(CHECKPOINT_DIRECTORY) => Self::PutCheckpoint,
                 None => is_floor(path).then_some(Self::PutFloor)?,

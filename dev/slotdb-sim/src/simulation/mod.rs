@@ -7,6 +7,7 @@ mod faults;
 mod mirror;
 mod recovery;
 mod scenario;
+mod segments;
 mod upgrade;
 mod zonal;
 

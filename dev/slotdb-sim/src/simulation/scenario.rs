@@ -45,6 +45,11 @@ impl Scenario {
     pub fn from_seed(seed: u64) -> Self {
         let scenario = Self::new_regional(seed);
         let scenario = if seed % 7 < 2 { scenario.add_zonal_buckets() } else { scenario };
+        let scenario = match seed % 19 {
+            0..5 => scenario.add_segments(),
+            5..9 => scenario.add_mixed_segments(),
+            _ => scenario,
+        };
         if seed % 17 == 5 { scenario.add_upgrade() } else { scenario }
     }
 

@@ -34,6 +34,7 @@ mod schemas;
 mod seed_runner;
 mod seeds;
 mod segment_model;
+mod segments;
 mod slow_leaders;
 mod slow_nodes;
 mod slow_takeovers;

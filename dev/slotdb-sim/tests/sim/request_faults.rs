@@ -19,7 +19,7 @@ use crate::planted_bugs::assert_caught;
 use crate::zonal::create_policy;
 
 /// Every request that a node with right clocks sends. Tables are written with one PUT, so there is no multipart upload.
-const REQUEST_KINDS: [&str; 32] = [
+const REQUEST_KINDS: [&str; 33] = [
     "PUT log",
     "PUT fence",
     "PUT claim",
@@ -47,6 +47,7 @@ const REQUEST_KINDS: [&str; 32] = [
     "LIST tables",
     "LIST checkpoints",
     "LIST archive",
+    "LIST segments",
     "DELETE log",
     "DELETE inbox",
     "DELETE tables",
@@ -54,6 +55,7 @@ const REQUEST_KINDS: [&str; 32] = [
     "DELETE archive",
 ];
 
+const SEGMENT_REQUEST_KINDS: [&str; 3] = ["PUT segments", "GET segments", "DELETE segments"];
 const ZONAL_REQUEST_KINDS: [&str; 5] = ["PUT zones", "PUT zonal-fence", "GET zones", "LIST zones", "DELETE zones"];
 
 /// A follower without peers uses the inbox, its inserts are aborted, and the leader dies, while collection runs all the time.
@@ -81,6 +83,9 @@ fn create_scenario(seed: u64, fault: RequestFault) -> Scenario {
     if fault.kind.as_deref().is_some_and(|kind| ZONAL_REQUEST_KINDS.contains(&kind)) {
         scenario = scenario.with_zonal_policy(create_policy(3));
     }
+    if fault.kind.as_deref().is_some_and(|kind| kind.ends_with("segments")) {
+        scenario = scenario.add_segments();
+    }
     Scenario { duration: 8 * SECOND, request_fault: Some(fault), ..scenario }
 }
 
@@ -106,7 +111,12 @@ fn run_failures(seed: u64, kind: &str, failure: RequestFailure) -> CheckResult<(
 }
 
 fn assert_harmless(failure: RequestFailure) {
-    for kind in REQUEST_KINDS.into_iter().chain(ZONAL_REQUEST_KINDS).filter(|kind| failure.applies_to(kind)) {
+    for kind in REQUEST_KINDS
+        .into_iter()
+        .chain(ZONAL_REQUEST_KINDS)
+        .chain(SEGMENT_REQUEST_KINDS)
+        .filter(|kind| failure.applies_to(kind))
+    {
         let run_seed =
             |seed| run_failures(seed, kind, failure).unwrap_or_else(|error| panic!("{kind}, seed {seed}: {error}"));
         assert!((0..100).any(|seed| run_seed(seed).1 > 0), "no {kind} has failed");
@@ -117,11 +127,14 @@ fn assert_harmless(failure: RequestFailure) {
 fn every_kind_of_request_is_listed() {
     let fault = RequestFault { kind: None, failure: RequestFailure::Error, probability: 0.0 };
     let scenario = create_scenario(0, fault);
-    for scenario in [scenario.clone(), scenario.with_zonal_policy(create_policy(3))] {
+    for scenario in [scenario.clone(), scenario.clone().add_segments(), scenario.with_zonal_policy(create_policy(3))] {
         let mut simulation = Simulation::new(scenario);
         simulation.run_to_end().unwrap();
         for kind in simulation.get_request_faults().failure_counts.keys().map(String::as_str) {
-            assert!(REQUEST_KINDS.contains(&kind) || ZONAL_REQUEST_KINDS.contains(&kind), "{kind} is not listed");
+            assert!(
+                [&REQUEST_KINDS[..], &ZONAL_REQUEST_KINDS, &SEGMENT_REQUEST_KINDS].concat().contains(&kind),
+                "{kind} is not listed"
+            );
         }
     }
 }

@@ -1,0 +1,238 @@
+//! Packs the values of this node's writes into segments, and gives the writes back once a segment has landed.
+//!
+//! Every attempt has a new name, so an ambiguous PUT needs no read, and a name has one content.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use slotdb_format::cluster_version::ClusterVersion;
+use slotdb_format::ids::{IntentId, NodeId};
+use slotdb_format::latency::LatencyEstimator;
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::segment::{SEGMENT_LIFETIME_MS, SegmentName};
+use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
+use slotdb_format::time::{Instant, Timestamp};
+use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
+use slotdb_log::{Backoff, get_transfer_time};
+use slotdb_txn::{BuiltSegment, Catalog, build_segment};
+
+use super::inline_budget::{InlineBudget, SegmentPolicy, SeparableValues};
+use crate::inbox::SubmissionQueue;
+use crate::node::effects::Effects;
+use crate::node::operation::{Operation, SegmentTag};
+use crate::replica::Replica;
+use crate::{NodeConfig, Output};
+
+/// Of groups, and of their PUTs. Past it the writes wait.
+const MAX_IN_FLIGHT_COUNT: usize = 128;
+/// After this many attempts that have failed or are overdue, a group may be sent inline.
+const FALLBACK_ATTEMPT_COUNT: u32 = 2;
+
+/// Compresses values and extracts their index keys. Needs only CPU time.
+pub struct SegmentJob {
+    group_number: u64,
+    catalog: Arc<Catalog>,
+    submissions: SubmissionGroup,
+    min_value_bytes: usize,
+}
+
+pub struct SegmentResult(u64, BuiltSegment);
+
+impl SegmentJob {
+    pub fn execute(self) -> SegmentResult {
+        SegmentResult(self.group_number, build_segment(&self.catalog, &self.submissions, self.min_value_bytes))
+    }
+}
+
+/// A write whose values are in a segment that has landed.
+pub(super) struct StoredValues {
+    /// It has references in place of the values.
+    pub submission: EncodedSubmission,
+    pub expires_at: Timestamp,
+}
+
+/// The writes of one segment.
+struct Group {
+    intent_ids: Vec<IntentId>,
+    byte_count: usize,
+    /// `None` while its job runs.
+    segment: Option<BuiltSegment>,
+    retry: Backoff,
+    attempt_count: u32,
+}
+
+pub(crate) struct SegmentWriter {
+    node_id: NodeId,
+    policy: Option<SegmentPolicy>,
+    /// Whether the state and the clock allowed segments in the last step.
+    is_enabled: bool,
+    /// That of the last step.
+    pub log_time: Timestamp,
+    pub(super) budget: InlineBudget,
+    /// The urgent writes, and the others.
+    queues: [SubmissionQueue; 2],
+    max_state_bytes: usize,
+    groups: BTreeMap<u64, Group>,
+    /// Numbers groups and attempts.
+    last_number: u64,
+    /// A full group does not wait for it.
+    next_group_at: Instant,
+    put_count: usize,
+    /// Of segments alone: their size must not lengthen the timeouts of elections.
+    put_latency: LatencyEstimator,
+    /// The writes to forward, each inline unless it has stored values.
+    pub(super) finished: VecDeque<(IntentId, Option<Box<StoredValues>>)>,
+}
+
+impl SegmentWriter {
+    pub fn new(config: &NodeConfig) -> Self {
+        Self {
+            node_id: config.node_id,
+            policy: config.tuning.segment_policy,
+            is_enabled: false,
+            log_time: Timestamp(0),
+            budget: InlineBudget::default(),
+            queues: Default::default(),
+            max_state_bytes: config.tuning.max_memory_state_bytes,
+            groups: BTreeMap::new(),
+            last_number: 0,
+            next_group_at: Instant(0),
+            put_count: 0,
+            put_latency: LatencyEstimator::default(),
+            finished: VecDeque::new(),
+        }
+    }
+
+    pub fn is_enabled(&self) -> bool {
+        self.is_enabled
+    }
+
+    /// Whether a write with `values` goes to a segment.
+    pub fn needs_segment(&mut self, now: Instant, values: SeparableValues) -> bool {
+        self.is_enabled && self.policy.is_some_and(|policy| !self.budget.admit_values(now, values, &policy))
+    }
+
+    pub fn add_submission(&mut self, submission: EncodedSubmission, is_urgent: bool) {
+        self.queues[usize::from(!is_urgent)].push(submission);
+    }
+
+    /// A provisional clock could be far ahead, and a segment with such a name would stay as long.
+    pub fn update_state(&mut self, now: Instant, node_count: usize, replica: &Replica) {
+        let catalog = replica.state.get_catalog();
+        let is_allowed = catalog.get_cluster_version() >= ClusterVersion::V5 && catalog.get_mirror().is_none();
+        self.is_enabled = self.policy.is_some() && is_allowed && replica.log_time > Timestamp(0);
+        self.log_time = replica.log_time.max(replica.get_cursor().head.time);
+        self.budget.update_share(now, node_count);
+    }
+
+    pub fn run_due_work(&mut self, now: Instant, node_count: usize, replica: &Replica, effects: &mut Effects) {
+        let Some(policy) = self.policy else { return };
+        while let Some(submissions) = self.take_group(now, node_count, replica, effects) {
+            self.next_group_at = now + SegmentPolicy::get_segment_interval(node_count);
+            self.last_number += 1;
+            let group = Group {
+                intent_ids: submissions.iter().map(EncodedSubmission::get_id).collect(),
+                byte_count: submissions.get_byte_count(),
+                segment: None,
+                retry: Backoff::default(),
+                attempt_count: 0,
+            };
+            self.groups.insert(self.last_number, group);
+            let (catalog, min_value_bytes) = (replica.state.get_catalog().clone(), policy.min_value_bytes);
+            let job = SegmentJob { group_number: self.last_number, catalog, submissions, min_value_bytes };
+            effects.push(Output::BuildSegment(job));
+        }
+        let built_groups = self.groups.iter().filter(|(_, group)| group.segment.is_some());
+        let due_groups = built_groups.filter(|(_, group)| effects.poll_deadline(now, group.retry.due_at));
+        let due_numbers = Vec::from_iter(due_groups.map(|(group_number, _)| *group_number));
+        due_numbers.into_iter().for_each(|group_number| self.start_attempt(now, group_number, &policy, effects));
+    }
+
+    /// The writes of the next segment, if one is due.
+    ///
+    /// Writes wait while checkpoints lag. Every node flushes, so the limit on unflushed values grows with their number.
+    /// Its last quarter is for urgent writes.
+    fn take_group(
+        &mut self,
+        now: Instant,
+        node_count: usize,
+        replica: &Replica,
+        effects: &mut Effects,
+    ) -> Option<SubmissionGroup> {
+        if self.queues.iter().all(SubmissionQueue::is_empty) || self.groups.len() >= MAX_IN_FLIGHT_COUNT {
+            return None;
+        }
+        let max_bytes = (self.max_state_bytes / 3).saturating_mul(node_count.max(4));
+        let [urgent, other] = &mut self.queues;
+        let unflushed_bytes = replica.get_unflushed_bytes();
+        let other = Some(other).filter(|_| unflushed_bytes <= max_bytes / 4 * 3);
+        if unflushed_bytes > max_bytes || (urgent.is_empty() && other.is_none()) {
+            return None;
+        }
+        let queues = [Some(urgent), other];
+        let is_due = queues.iter().flatten().any(|queue| queue.has_full_group())
+            || effects.poll_deadline(now, self.next_group_at);
+        is_due.then(|| queues.into_iter().flatten().filter_map(SubmissionQueue::take_group).flatten().collect())
+    }
+
+    fn start_attempt(&mut self, now: Instant, group_number: u64, policy: &SegmentPolicy, effects: &mut Effects) {
+        let Some(group) = self.groups.get_mut(&group_number) else { return };
+        let Some(segment) = &group.segment else { return };
+        if segment.submissions.iter().all(Option::is_none)
+            || (group.attempt_count >= FALLBACK_ATTEMPT_COUNT && self.budget.admit_fallback(now, group.byte_count))
+        {
+            return self.finish_group(group_number, None, effects);
+        }
+        if self.put_count >= MAX_IN_FLIGHT_COUNT {
+            return;
+        }
+        let timeout = self.put_latency.get_hedge_delay() + get_transfer_time(segment.object.len());
+        group.retry.start_hedged_attempt(now, timeout);
+        effects.wake_at(group.retry.due_at);
+        group.attempt_count += 1;
+        (self.last_number, self.put_count) = (self.last_number + 1, self.put_count + 1);
+        let time = Timestamp(self.log_time.0.saturating_sub(SEGMENT_LIFETIME_MS.saturating_sub(policy.lifetime_ms)));
+        let name = SegmentName::new(time, self.node_id, self.last_number);
+        let (chunks, condition) = (vec![segment.object.clone()], PutCondition::Overwrite);
+        let tag = SegmentTag { group_number, attempt_count: group.attempt_count, name, sent_at: now };
+        let request = StoreRequest::Put { name: ObjectName::Segment(name), chunks, condition };
+        effects.start_store_request(Operation::WriteSegment(tag), request);
+        if is_planted(PlantedBug::ForwardBeforeSegmentPut) {
+            self.finish_group(group_number, Some(name), effects);
+        }
+    }
+
+    pub fn handle_built(&mut self, SegmentResult(group_number, segment): SegmentResult) {
+        self.groups.entry(group_number).and_modify(|group| group.segment = Some(segment));
+    }
+
+    pub fn handle_response(&mut self, now: Instant, tag: SegmentTag, response: &StoreResponse, effects: &mut Effects) {
+        self.put_count -= 1;
+        if *response == StoreResponse::Done {
+            self.put_latency.record_sample(now - tag.sent_at);
+            self.finish_group(tag.group_number, Some(tag.name), effects);
+        } else if let Some(group) = self.groups.get_mut(&tag.group_number)
+            && group.attempt_count == tag.attempt_count
+        {
+            group.retry.record_failure(now);
+        }
+    }
+
+    /// `name` has landed. Without one, the writes are sent inline.
+    fn finish_group(&mut self, group_number: u64, name: Option<SegmentName>, effects: &mut Effects) {
+        let Some(Group { intent_ids, segment: Some(segment), .. }) = self.groups.remove(&group_number) else { return };
+        self.finished.extend(intent_ids.into_iter().zip(&segment.submissions).map(|(intent_id, separated)| {
+            let stored = name.zip(separated.as_ref()).map(|(name, separated)| {
+                Box::new(StoredValues { submission: separated.to_encoded(name), expires_at: name.get_expiry() })
+            });
+            (intent_id, stored)
+        }));
+        effects.push(Output::Release(Box::new(segment)));
+    }
+
+    /// Stops working on writes that nobody waits for, which bounds memory in an outage.
+    pub fn retain_pending(&mut self, is_pending: impl Fn(&IntentId) -> bool) {
+        self.groups.retain(|_, group| group.intent_ids.iter().any(&is_pending));
+        self.queues.iter_mut().for_each(|queue| queue.retain_pending(&is_pending));
+    }
+}

@@ -1,0 +1,62 @@
+//! Builds, writes and serves this node's segments. None of it runs on a thread that a hold needs.
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::task::SpawnExt;
+use slotdb_cluster::wire::requests::read_from_writer;
+use slotdb_cluster::{Input, OperationId, SegmentJob};
+use slotdb_format::segment::SegmentName;
+use slotdb_format::store::StoreResponse;
+use slotdb_lsm::compaction::Spawner;
+use slotdb_store::{SegmentFetcher, start_threads};
+
+use crate::NodeError;
+use crate::context::Context;
+use crate::inputs::Event;
+
+pub struct Segments {
+    context: Arc<Context>,
+    fetcher: Arc<SegmentFetcher>,
+    /// A node that writes no segment starts no thread.
+    threads: Option<Spawner>,
+}
+
+impl Segments {
+    pub fn new(context: Arc<Context>, fetcher: Arc<SegmentFetcher>) -> Self {
+        let peer_client = context.peer_client.clone();
+        fetcher.set_peers(Box::new(move |name, range| {
+            read_from_writer(&*peer_client, name, range, |timeout| async move { tokio::time::sleep(timeout).await })
+        }));
+        Self { context, fetcher, threads: None }
+    }
+
+    pub fn start_job(&mut self, job: SegmentJob) {
+        let threads = match self.threads.take().map_or_else(|| start_threads("segment"), Ok) {
+            Ok(threads) => self.threads.insert(threads),
+            Err(error) => return self.context.stop(Err(NodeError::Internal(error.to_string()))),
+        };
+        let context = self.context.clone();
+        let task = async move {
+            match std::panic::catch_unwind(AssertUnwindSafe(|| job.execute())) {
+                Ok(result) => context.inputs.push_completion(Event::Input(Input::SegmentBuilt(result))),
+                Err(_) => context.stop(Err(NodeError::Internal("the job of a segment panicked".to_owned()))),
+            }
+        };
+        threads.spawn(task).expect("a spawner accepts tasks while it exists");
+    }
+
+    /// The cache has the segment before any reference to it exists.
+    pub fn start_put(&self, operation_id: OperationId, name: SegmentName, object: Bytes) {
+        let (context, fetcher) = (self.context.clone(), self.fetcher.clone());
+        self.context.spawn_essential_task(&self.context.runtimes.background, "segment", async move {
+            let put = context.options.bucket.put_segment(name, object.clone());
+            let response = context.statistics.store_requests.measure_request("segment_put", put).await;
+            if response == StoreResponse::Done {
+                fetcher.insert_segment(name, object);
+            }
+            context.inputs.push_completion(Event::Input(Input::Store { operation_id, response }));
+        });
+    }
+}
