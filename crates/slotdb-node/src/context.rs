@@ -84,7 +84,7 @@ impl Context {
             jobs: OnceLock::new(),
             inputs: InputQueue::default(),
             clients: ClientRegistry::new(runtimes.client.metrics().num_workers()),
-            reads: ReadExecutor::new(runtimes.client.metrics().num_workers()),
+            reads: ReadExecutor::new(runtimes.client.metrics().num_workers(), runtimes.read.metrics().num_workers()),
             identity: Identity::new(database_id, &options),
             watched_addresses: Mutex::default(),
             zonal,

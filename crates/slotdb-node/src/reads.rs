@@ -39,7 +39,8 @@ type Completion = Option<(EncodedResponse, Option<OwnedSemaphorePermit>)>;
 /// started the first read since its last flush.
 pub fn start_inline_read(context: &Arc<Context>, output: &SharedOutput, job: ReadJob, first_started_at: Instant) {
     let (budget, started_at) = (&context.reads.inline_budget, Instant::now());
-    let is_inline = started_at - first_started_at < MAX_INLINE_DURATION && budget.is_available(started_at);
+    let is_light = || output.lock().get_read_queue().account.is_light(started_at);
+    let is_inline = started_at - first_started_at < MAX_INLINE_DURATION && budget.is_available(started_at, is_light);
     if let Some((response, permit)) = poll_or_spawn(context, output, job, !is_inline) {
         output.lock().queue_read_response(&response, permit);
     }
@@ -147,12 +148,12 @@ async fn execute_job(context: Arc<Context>, queue: Arc<ReadQueue>, mut job: Read
     if is_deferred {
         yield_once().await;
     }
-    let mut denied_bytes = None;
+    let (is_light, mut denied_bytes) = (permits.is_light(), None);
     let mut reserve_bytes = |total_bytes| {
         denied_bytes = (!queues.try_reserve_bytes(&mut permits, total_bytes)).then_some(total_bytes);
         denied_bytes.is_none()
     };
-    match (job.execute_bounded(&mut reserve_bytes).await, denied_bytes) {
+    match (queues.node.run_in_turns(is_light, job.execute_bounded(&mut reserve_bytes)).await, denied_bytes) {
         (ReadOutcome::Respond { response, .. }, _) => Some((response, Some(permits.connection))),
         (ReadOutcome::Retry(retry), Some(needed_bytes)) => {
             drop(permits);

@@ -181,7 +181,7 @@ impl CheckpointBucket for ObjectClient {
         let rate_limits = self.rate_limits.clone();
         self.run_request(async move {
             let get = || async {
-                let limiter = rate_limits.get_limiter(RequestClass::Foreground);
+                let limiter = rate_limits.get_limiter(RequestClass::Urgent);
                 let response = match hedger.run_hedged(limiter, || store.get(&path)).await {
                     Err(Error::NotFound { .. }) => return Ok(None),
                     response => response?,
@@ -192,7 +192,7 @@ impl CheckpointBucket for ObjectClient {
                     Some(to_stored_object(metadata, floor.map_or(bytes, |floor| floor.encode())))
                 })
             };
-            let attempt = || rate_limits.run_attempt(RequestClass::Foreground, get());
+            let attempt = || rate_limits.run_attempt(RequestClass::Urgent, get());
             retry_transient_errors(Access::Read, attempt).await.map_err(to_storage_error)
         })
         .await

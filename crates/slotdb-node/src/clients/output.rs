@@ -99,11 +99,7 @@ impl ClientOutput {
             read_reservation: Reservation::new(registry.read_budget.clone()),
             watch_reservation: Reservation::new(registry.watch_budget.clone()),
             read_sizes: HashMap::default(),
-            read_queue: Arc::new(ReadQueue::new(
-                CONNECTION_READ_PERMITS,
-                CONNECTION_READ_BYTES / READ_OVERHEAD_BYTES,
-                CONNECTION_COSTLY_READ_BYTES,
-            )),
+            read_queue: Arc::new(ReadQueue::new(CONNECTION_READ_PERMITS, CONNECTION_COSTLY_READ_BYTES)),
             verdict_permits: Arc::new(Semaphore::new(CONNECTION_VERDICT_PERMITS)),
             backlogged_permits: Vec::new(),
         }

@@ -20,8 +20,10 @@ impl InlineBudget {
         Self { origin: Instant::now(), thread_count: thread_count as u64, next_allowed_ns: AtomicU64::new(0) }
     }
 
-    pub fn is_available(&self, now: Instant) -> bool {
-        self.next_allowed_ns.load(Relaxed) < self.convert_instant(now + MAX_BURST)
+    /// The second half of a burst is for a connection that `is_light`.
+    pub fn is_available(&self, now: Instant, is_light: impl FnOnce() -> bool) -> bool {
+        let is_within = |burst| self.next_allowed_ns.load(Relaxed) < self.convert_instant(now + burst);
+        is_within(MAX_BURST / 2) || (is_within(MAX_BURST) && is_light())
     }
 
     pub fn charge_interval(&self, start: Instant, end: Instant) {
@@ -43,7 +45,7 @@ mod tests {
     fn continuous_demand_gets_its_share_of_the_threads_and_idle_time_earns_no_credit() {
         let (budget, step) = (InlineBudget::new(1), Duration::from_micros(100));
         let start = budget.origin + Duration::from_secs(60);
-        let granted = (0..3000).map(|index| start + step * index).filter(|now| budget.is_available(*now));
+        let granted = (0..3000).map(|index| start + step * index).filter(|now| budget.is_available(*now, || true));
         let granted_count = granted.map(|now| budget.charge_interval(now, now + step)).count();
         assert!((1000..1010).contains(&granted_count), "{granted_count}");
     }

@@ -1,5 +1,6 @@
 //! What the reads of a node share: its published view, and the limits on executing them.
 
+mod fairness;
 mod inline;
 mod queue;
 
@@ -14,7 +15,7 @@ use slotdb_txn::Catalog;
 use tokio::sync::Semaphore;
 
 use self::inline::InlineBudget;
-pub use self::queue::{Permits, ReadQueue, ReadQueues};
+pub use self::queue::{NodeReadQueue, Permits, ReadQueue, ReadQueues};
 use crate::clock::convert_from_std;
 
 /// Reads that hold little memory.
@@ -27,7 +28,7 @@ const MAX_EXECUTING_HISTORY_READS: usize = 16;
 
 pub struct ReadExecutor {
     view: RwLock<Option<ReadView>>,
-    pub queue: ReadQueue,
+    pub queue: NodeReadQueue,
     pub history_permits: Semaphore,
     pub inline_budget: InlineBudget,
     /// Reads that the node's thread has not seen.
@@ -35,10 +36,10 @@ pub struct ReadExecutor {
 }
 
 impl ReadExecutor {
-    pub fn new(client_thread_count: usize) -> Self {
+    pub fn new(client_thread_count: usize, read_thread_count: usize) -> Self {
         Self {
             view: RwLock::new(None),
-            queue: ReadQueue::new(MAX_EXECUTING_READS, MAX_WAITING_READS, MAX_COSTLY_READ_BYTES),
+            queue: NodeReadQueue::new(MAX_EXECUTING_READS, MAX_WAITING_READS, MAX_COSTLY_READ_BYTES, read_thread_count),
             history_permits: Semaphore::new(MAX_EXECUTING_HISTORY_READS),
             inline_budget: InlineBudget::new(client_thread_count),
             view_read_count: AtomicU64::new(0),

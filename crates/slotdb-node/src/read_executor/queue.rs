@@ -3,12 +3,19 @@
 //! A read starts with a permit that covers `CHEAP_READ_BYTES`. One that needs more exchanges it for
 //! permits by the byte, so costly reads never occupy the permits of cheap ones. If those are not free,
 //! the read stops, waits for them holding nothing, and starts again.
+//!
+//! The reads of connections with a high load take turns on the CPU, so a light read waits for at most one of them.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Poll, ready};
 
 use slotdb_format::limits::{MAX_GET_BYTES, MAX_PAGE_BYTES};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, PollSemaphore};
+
+use super::fairness::{FairPermit, FairPermits, ReadAccount, ReadCharge};
 
 /// What every executing read may hold. Byte permits are taken in multiples of it.
 const CHEAP_READ_BYTES: usize = 256 << 10;
@@ -17,35 +24,77 @@ const MAX_READ_BYTES: usize = MAX_GET_BYTES + MAX_PAGE_BYTES;
 /// A read that was stopped waits for this multiple of what it needed then, so it is rarely stopped again.
 const RESTART_BYTES_FACTOR: usize = 4;
 
+/// Of one connection. The reads that wait in it are bounded by the budget for unanswered requests.
 pub struct ReadQueue {
     executing: Arc<Semaphore>,
-    waiting: Semaphore,
-    /// The reads that wait for it are bounded by the node's budget for unanswered requests.
     costly_bytes: Arc<Semaphore>,
+    pub account: Arc<ReadAccount>,
     closed: CancellationToken,
+}
+
+pub struct NodeReadQueue {
+    executing: Arc<FairPermits>,
+    costly_bytes: Arc<Semaphore>,
+    cpu_turns: Arc<Semaphore>,
 }
 
 /// The queues that one read passes.
 #[derive(Clone, Copy)]
 pub struct ReadQueues<'a> {
     pub connection: &'a ReadQueue,
-    pub node: &'a ReadQueue,
+    pub node: &'a NodeReadQueue,
 }
 
 pub struct Permits {
     /// Held until the response has left the connection's backlog.
     pub connection: OwnedSemaphorePermit,
-    node: OwnedSemaphorePermit,
+    node: NodePermit,
+    charge: ReadCharge,
     /// 0 for the permits of a cheap read.
     costly_bytes: usize,
 }
 
+enum NodePermit {
+    Cheap { _permit: FairPermit },
+    Costly(OwnedSemaphorePermit),
+}
+
+impl Permits {
+    pub fn is_light(&self) -> bool {
+        self.charge.is_light()
+    }
+}
+
+impl NodeReadQueue {
+    pub fn new(max_executing: usize, max_waiting: usize, max_costly_bytes: usize, turn_count: usize) -> Self {
+        assert!(max_costly_bytes >= MAX_READ_BYTES, "max_costly_bytes admits the largest read");
+        Self {
+            executing: FairPermits::new(max_executing, max_waiting),
+            costly_bytes: Arc::new(Semaphore::new(max_costly_bytes)),
+            cpu_turns: Arc::new(Semaphore::new(turn_count)),
+        }
+    }
+
+    /// Each poll of `read` needs a turn, unless it `is_light`. It holds none while it waits.
+    pub async fn run_in_turns<T>(&self, is_light: bool, read: impl Future<Output = T>) -> T {
+        let (mut read, mut turns) = (pin!(read), (!is_light).then(|| PollSemaphore::new(self.cpu_turns.clone())));
+        poll_fn(|context| -> Poll<T> {
+            let _turn = match &mut turns {
+                Some(turns) => ready!(turns.poll_acquire(context)),
+                None => None,
+            };
+            read.as_mut().poll(context)
+        })
+        .await
+    }
+}
+
 impl ReadQueue {
-    pub fn new(max_executing: usize, max_waiting: usize, max_costly_bytes: usize) -> Self {
+    pub fn new(max_executing: usize, max_costly_bytes: usize) -> Self {
         assert!(max_costly_bytes >= MAX_READ_BYTES, "max_costly_bytes admits the largest read");
         Self {
             executing: Arc::new(Semaphore::new(max_executing)),
-            waiting: Semaphore::new(max_waiting),
+            account: Arc::default(),
             costly_bytes: Arc::new(Semaphore::new(max_costly_bytes)),
             closed: CancellationToken::new(),
         }
@@ -66,34 +115,36 @@ impl ReadQueue {
     pub async fn acquire_costly_bytes(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
         self.costly_bytes.clone().acquire_many_owned(byte_count as u32).await.ok()
     }
-
-    /// `None` if the queue is full or closed.
-    async fn wait_for_permit(&self) -> Option<OwnedSemaphorePermit> {
-        if let Some(permit) = try_acquire_permits(&self.executing, 1) {
-            return Some(permit);
-        }
-        let _waiting = self.waiting.try_acquire().ok()?;
-        self.executing.clone().acquire_owned().await.ok()
-    }
 }
 
 impl ReadQueues<'_> {
     pub fn try_admit_read(self) -> Option<Permits> {
-        let connection = try_acquire_permits(&self.connection.executing, 1)?;
-        Some(Permits { connection, node: try_acquire_permits(&self.node.executing, 1)?, costly_bytes: 0 })
+        let (connection, charge) =
+            (try_acquire_permits(&self.connection.executing, 1)?, self.connection.account.create_charge());
+        let node = NodePermit::Cheap { _permit: self.node.executing.try_acquire(&charge)? };
+        Some(Permits { connection, node, charge: charge.start_execution(), costly_bytes: 0 })
     }
 
-    /// `None` if a queue is full or closed.
+    /// `None` if the node's queue is full, or the connection's is closed.
     pub async fn admit_read(self) -> Option<Permits> {
-        let connection = self.connection.wait_for_permit().await?;
-        Some(Permits { connection, node: self.node.wait_for_permit().await?, costly_bytes: 0 })
+        let connection = self.connection.executing.clone().acquire_owned().await.ok()?;
+        let charge = self.connection.account.create_charge();
+        let node = NodePermit::Cheap { _permit: self.node.executing.acquire(&charge).await? };
+        Some(Permits { connection, node, charge: charge.start_execution(), costly_bytes: 0 })
     }
 
     /// For a read that was stopped when it needed `needed_bytes`. `None` if a queue is closed.
     pub async fn admit_costly_read(self, needed_bytes: usize) -> Option<Permits> {
         let costly_bytes = round_bytes(needed_bytes * RESTART_BYTES_FACTOR);
         let connection = self.connection.acquire_costly_bytes(costly_bytes).await?;
-        Some(Permits { connection, node: self.node.acquire_costly_bytes(costly_bytes).await?, costly_bytes })
+        let node =
+            NodePermit::Costly(self.node.costly_bytes.clone().acquire_many_owned(costly_bytes as u32).await.ok()?);
+        Some(Permits {
+            connection,
+            node,
+            charge: self.connection.account.create_charge().start_execution(),
+            costly_bytes,
+        })
     }
 
     /// Makes `permits` cover `total_bytes`. Returns `false` if that needs a wait.
@@ -102,16 +153,20 @@ impl ReadQueues<'_> {
             return true;
         }
         let costly_bytes = round_bytes(total_bytes);
-        let acquire_growth =
-            |queue: &ReadQueue| try_acquire_permits(&queue.costly_bytes, costly_bytes - permits.costly_bytes);
-        let Some((connection, node)) = acquire_growth(self.connection).zip(acquire_growth(self.node)) else {
+        let acquire_growth = |semaphore| try_acquire_permits(semaphore, costly_bytes - permits.costly_bytes);
+        let Some((connection, node)) =
+            acquire_growth(&self.connection.costly_bytes).zip(acquire_growth(&self.node.costly_bytes))
+        else {
             return false;
         };
-        let previous = std::mem::replace(permits, Permits { connection, node, costly_bytes });
-        if previous.costly_bytes > 0 {
-            permits.connection.merge(previous.connection);
-            permits.node.merge(previous.node);
+        match &mut permits.node {
+            NodePermit::Costly(held) => {
+                held.merge(node);
+                permits.connection.merge(connection);
+            }
+            NodePermit::Cheap { .. } => (permits.connection, permits.node) = (connection, NodePermit::Costly(node)),
         }
+        permits.costly_bytes = costly_bytes;
         true
     }
 }
@@ -131,9 +186,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_light_reads_run_without_a_turn() {
+        let node = NodeReadQueue::new(1, 0, MAX_READ_BYTES, 1);
+        let run_read = |is_light| node.run_in_turns(is_light, async {}).now_or_never().is_some();
+        assert_eq!(node.run_in_turns(false, async { [true, false].map(run_read) }).now_or_never(), Some([true, false]));
+        let mut waiting_read = Box::pin(node.run_in_turns(false, std::future::pending::<()>()));
+        assert!((&mut waiting_read).now_or_never().is_none() && run_read(false));
+    }
+
+    #[test]
     fn costly_reads_are_bounded_by_bytes_and_leave_their_cheap_permits_to_others() {
-        let [first, second, third] = [(); 3].map(|()| ReadQueue::new(1, 0, MAX_READ_BYTES));
-        let node = ReadQueue::new(1, 0, 2 * MAX_READ_BYTES);
+        let [first, second, third] = [(); 3].map(|()| ReadQueue::new(1, MAX_READ_BYTES));
+        let node = NodeReadQueue::new(1, 0, 2 * MAX_READ_BYTES, 1);
         let [first, second, third] = [&first, &second, &third].map(|connection| ReadQueues { connection, node: &node });
         let start_read = |queues: ReadQueues<'_>, total_bytes| {
             let mut permits = queues.try_admit_read().expect("no cheap read is executing");

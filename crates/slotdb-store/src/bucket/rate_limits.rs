@@ -19,6 +19,8 @@ const UNLIMITED_RATE: f64 = 20_000.0;
 /// A request that is this late keeps its turn, so that the timer's resolution does not lower the rate.
 const BURST_DURATION: Duration = Duration::from_millis(10);
 
+/// One refusal in 4, so that these requests are not limited while client reads keep the store at one in 8.
+const URGENT_STEPS: RateSteps = RateSteps { increase: 8.0, decrease: 24.0 };
 /// One refusal in 8 is more than a store's sporadic errors, which a lower rate would not prevent.
 const FOREGROUND_STEPS: RateSteps = RateSteps { increase: 4.0, decrease: 28.0 };
 /// One refusal in 64.
@@ -33,7 +35,9 @@ pub(crate) struct RateSteps {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum RequestClass {
-    /// A read that a client or the node's progress waits for.
+    /// A read that a small write or the node's progress waits for.
+    Urgent,
+    /// Any other read that a client waits for.
     Foreground,
     /// Compaction, warming, and the objects of a checkpoint.
     Background,
@@ -41,6 +45,7 @@ pub(crate) enum RequestClass {
 
 #[derive(Debug)]
 pub(crate) struct RateLimits {
+    urgent: RateLimiter,
     foreground: RateLimiter,
     background: RateLimiter,
     /// No background request starts before this time.
@@ -50,6 +55,7 @@ pub(crate) struct RateLimits {
 impl Default for RateLimits {
     fn default() -> Self {
         Self {
+            urgent: RateLimiter::new(RATE_RANGE, URGENT_STEPS),
             foreground: RateLimiter::new(RATE_RANGE, FOREGROUND_STEPS),
             background: RateLimiter::new(RATE_RANGE, BACKGROUND_STEPS),
             paused_until: watch::Sender::default(),
@@ -60,6 +66,7 @@ impl Default for RateLimits {
 impl RateLimits {
     pub fn get_limiter(&self, class: RequestClass) -> &RateLimiter {
         match class {
+            RequestClass::Urgent => &self.urgent,
             RequestClass::Foreground => &self.foreground,
             RequestClass::Background => &self.background,
         }
@@ -76,8 +83,13 @@ impl RateLimits {
         }
         self.get_limiter(class).acquire_permit().await;
         let result = attempt.await.map_err(Into::into);
-        if let RequestClass::Foreground = class {
-            self.foreground.record_response(result.as_ref().is_err_and(BucketError::is_throttled));
+        let is_refused = result.as_ref().is_err_and(BucketError::is_throttled);
+        match class {
+            RequestClass::Urgent => {
+                [&self.urgent, &self.foreground].iter().for_each(|limiter| limiter.record_response(is_refused))
+            }
+            RequestClass::Foreground => self.foreground.record_response(is_refused),
+            RequestClass::Background => {}
         }
         self.record_result(&result);
         result
@@ -188,6 +200,14 @@ mod tests {
             run_load([foreground, background], create_limited_store()).await;
         assert!(accepted > 5200 && refused < 900, "foreground: {accepted} accepted and {refused} refused");
         assert!((50..200).contains(&background_count), "background_count is {background_count}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn client_reads_yield_the_limit_to_urgent_reads() {
+        let RateLimits { urgent, foreground, .. } = &RateLimits::default();
+        run_load([urgent, foreground], create_limited_store()).await;
+        let [[accepted, _], [foreground_count, _]] = run_load([urgent, foreground], create_limited_store()).await;
+        assert!(accepted > 5000 && foreground_count < 300, "urgent: {accepted}; foreground: {foreground_count}");
     }
 
     #[tokio::test(start_paused = true)]

@@ -73,7 +73,8 @@ pub async fn read_budgeted_range(
     let byte_count = range.end - range.start;
     let budget = client.get_read_budgets().get_budget(priority, byte_count);
     let class = match priority {
-        ReadPriority::SmallWrite | ReadPriority::Interactive | ReadPriority::Bulk => RequestClass::Foreground,
+        ReadPriority::SmallWrite => RequestClass::Urgent,
+        ReadPriority::Interactive | ReadPriority::Bulk => RequestClass::Foreground,
         ReadPriority::Warming | ReadPriority::Background => RequestClass::Background,
     };
     let read_part = |start: u64| async move {
@@ -81,7 +82,7 @@ pub async fn read_budgeted_range(
         let started_at = Instant::now();
         let _permit = budget.reserve_bytes(end - start).await;
         let result = client.get_object_range(path, start..end, class).await;
-        if matches!(class, RequestClass::Foreground) {
+        if !matches!(class, RequestClass::Background) {
             client.counters.count_cache_miss(started_at.elapsed());
         }
         result

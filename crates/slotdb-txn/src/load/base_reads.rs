@@ -10,8 +10,9 @@ use slotdb_lsm::{BaseReader, LoadError};
 pub(crate) const MAX_CONCURRENT_READS: usize = 128;
 /// An operation that reads more keys waits for the bucket behind those that read fewer.
 const MAX_INTERACTIVE_KEYS: usize = 16;
-/// A write that loads at most this many keys waits behind no reader and no larger write.
-const MAX_SMALL_WRITE_KEYS: usize = 4;
+/// A write that loads at most this many keys waits behind no reader and no larger write. It covers a hold of 8
+/// seats, with its idempotency key and its writer's record.
+const MAX_SMALL_WRITE_KEYS: usize = 10;
 
 /// One result for each of `keys`, in order.
 pub(crate) async fn load_records(reader: &dyn BaseReader, keys: &[StateKey]) -> Result<Vec<Option<Record>>, LoadError> {

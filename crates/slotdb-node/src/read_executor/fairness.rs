@@ -1,0 +1,210 @@
+//! Charges reads to their connection, and gives the node's permits to the connections that have used the least.
+//!
+//! A read costs the time for which it executes, which covers both its CPU time and its wait for the bucket. A connection's
+//! *load* is the mean number of its reads that were executing recently, plus those that are executing or waiting now.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+/// The time constant of the mean, in seconds.
+const LOAD_WINDOW_SECONDS: f64 = 0.5;
+/// A read whose connection has less load is *light*.
+const MAX_LIGHT_LOAD: f64 = 1.0;
+/// One permit in this many is only for light reads.
+const RESERVE_DIVISOR: usize = 4;
+
+pub struct ReadAccount(Mutex<Usage>);
+
+struct Usage {
+    /// As of `updated_at`.
+    mean_count: f64,
+    updated_at: Instant,
+    active_count: u32,
+}
+
+/// One read that is executing or waiting. Dropping it charges the account.
+pub struct ReadCharge {
+    account: Arc<ReadAccount>,
+    /// Before this read.
+    load: f64,
+    started_at: Option<Instant>,
+}
+
+pub struct FairPermits {
+    reserved_count: usize,
+    max_waiting: usize,
+    state: Mutex<PermitState>,
+}
+
+struct PermitState {
+    free_count: usize,
+    /// By the bits of the load, which sort as it does, and then by arrival.
+    waiters: BTreeMap<(u64, u64), oneshot::Sender<FairPermit>>,
+    arrival_count: u64,
+}
+
+pub struct FairPermit(Arc<FairPermits>);
+
+/// Removes a waiter whose read is cancelled.
+struct WaiterGuard<'a>(&'a FairPermits, (u64, u64));
+
+impl Default for ReadAccount {
+    fn default() -> Self {
+        Self(Mutex::new(Usage { mean_count: 0.0, updated_at: Instant::now(), active_count: 0 }))
+    }
+}
+
+impl ReadAccount {
+    pub fn is_light(&self, now: Instant) -> bool {
+        self.0.lock().get_load(now) < MAX_LIGHT_LOAD
+    }
+
+    pub fn create_charge(self: &Arc<Self>) -> ReadCharge {
+        let mut usage = self.0.lock();
+        let load = usage.get_load(Instant::now());
+        usage.active_count += 1;
+        ReadCharge { account: self.clone(), load, started_at: None }
+    }
+}
+
+impl Usage {
+    fn get_mean_count(&self, now: Instant) -> f64 {
+        self.mean_count * (-(now - self.updated_at).as_secs_f64() / LOAD_WINDOW_SECONDS).exp()
+    }
+
+    fn get_load(&self, now: Instant) -> f64 {
+        self.get_mean_count(now) + f64::from(self.active_count)
+    }
+}
+
+impl ReadCharge {
+    pub fn is_light(&self) -> bool {
+        self.load < MAX_LIGHT_LOAD
+    }
+
+    pub fn start_execution(self) -> Self {
+        let mut charge = self;
+        charge.started_at = Some(Instant::now());
+        charge
+    }
+}
+
+impl Drop for ReadCharge {
+    fn drop(&mut self) {
+        let (mut usage, now) = (self.account.0.lock(), Instant::now());
+        let duration = now - self.started_at.unwrap_or(now);
+        usage.mean_count = usage.get_mean_count(now) + duration.as_secs_f64() / LOAD_WINDOW_SECONDS;
+        (usage.updated_at, usage.active_count) = (now, usage.active_count - 1);
+    }
+}
+
+impl FairPermits {
+    pub fn new(permit_count: usize, max_waiting: usize) -> Arc<Self> {
+        let state = PermitState { free_count: permit_count, waiters: BTreeMap::new(), arrival_count: 0 };
+        Arc::new(Self { reserved_count: permit_count / RESERVE_DIVISOR, max_waiting, state: Mutex::new(state) })
+    }
+
+    pub fn try_acquire(self: &Arc<Self>, charge: &ReadCharge) -> Option<FairPermit> {
+        self.take_permit(&mut self.state.lock(), charge.load)
+    }
+
+    /// `None` if the queue is full and this read has the highest load in it, now or later.
+    pub async fn acquire(self: &Arc<Self>, charge: &ReadCharge) -> Option<FairPermit> {
+        let (receiver, _guard) = {
+            let mut state = self.state.lock();
+            if let Some(permit) = self.take_permit(&mut state, charge.load) {
+                return Some(permit);
+            }
+            let ((sender, receiver), key) = (oneshot::channel(), (charge.load.to_bits(), state.arrival_count));
+            state.arrival_count += 1;
+            state.waiters.insert(key, sender);
+            if state.waiters.len() > self.max_waiting {
+                state.waiters.pop_last();
+            }
+            (receiver, WaiterGuard(self, key))
+        };
+        receiver.await.ok()
+    }
+
+    /// No waiter could take a free permit, so a read that can overtakes only those with a higher load.
+    fn take_permit(self: &Arc<Self>, state: &mut PermitState, load: f64) -> Option<FairPermit> {
+        (state.free_count > if load < MAX_LIGHT_LOAD { 0 } else { self.reserved_count }).then(|| {
+            state.free_count -= 1;
+            FairPermit(self.clone())
+        })
+    }
+}
+
+impl Drop for FairPermit {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.free_count += 1;
+        let load = state.waiters.first_key_value().map(|((load_bits, _), _)| f64::from_bits(*load_bits));
+        let Some(permit) = load.and_then(|load| self.0.take_permit(&mut state, load)) else { return };
+        let (_, sender) = state.waiters.pop_first().expect("the waiter was found");
+        // If the waiter has just gone, dropping its permit takes the lock again.
+        drop(state);
+        _ = sender.send(permit);
+    }
+}
+
+impl Drop for WaiterGuard<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().waiters.remove(&self.1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn costly_connection_leaves_a_reserve_waits_behind_others_and_is_refused_first() {
+        let (permits, [scraper, customer]) = (FairPermits::new(8, 2), [(); 2].map(|()| Arc::<ReadAccount>::default()));
+        let scraper_charges = [(); 8].map(|()| scraper.create_charge());
+        let mut held = Vec::from_iter(scraper_charges.iter().filter_map(|charge| permits.try_acquire(charge)));
+        assert_eq!(held.len(), 6);
+        let mut scraper_reads = [6, 7].map(|index| Box::pin(permits.acquire(&scraper_charges[index])));
+        assert!(scraper_reads.iter_mut().all(|read| read.now_or_never().is_none()));
+
+        let customer_charges = [(); 2].map(|()| customer.create_charge());
+        drop(permits.try_acquire(&customer_charges[0]).expect("a light read takes the reserve"));
+        let mut customer_read = Box::pin(permits.acquire(&customer_charges[1]));
+        assert!((&mut customer_read).now_or_never().is_none());
+        assert!(matches!((&mut scraper_reads[1]).now_or_never(), Some(None)), "the highest load is refused");
+        held.pop();
+        assert!((&mut scraper_reads[0]).now_or_never().is_none());
+        drop(customer_read.now_or_never().flatten().expect("the lowest load is first"));
+        assert!(matches!((&mut scraper_reads[0]).now_or_never(), Some(Some(_))));
+    }
+
+    #[test]
+    fn cancelled_waiter_loses_no_permit() {
+        let (permits, charge) = (FairPermits::new(1, 8), Arc::<ReadAccount>::default().create_charge());
+        for is_granted in [false, true] {
+            let (mut permit, mut read) = (permits.try_acquire(&charge), Box::pin(permits.acquire(&charge)));
+            assert!(permit.is_some() && (&mut read).now_or_never().is_none());
+            permit.take_if(|_| is_granted);
+            drop((read, permit));
+        }
+        assert!(permits.try_acquire(&charge).is_some());
+    }
+
+    #[test]
+    fn finished_reads_count_until_their_cost_has_decayed() {
+        let (account, duration) = (Arc::<ReadAccount>::default(), Duration::from_secs(100));
+        let mut charge = account.create_charge();
+        charge.started_at = Some(Instant::now() - duration / 10);
+        drop(charge);
+        let charged_at = account.0.lock().updated_at;
+        assert!(!account.is_light(charged_at) && account.is_light(charged_at + duration));
+    }
+}
