@@ -13,8 +13,9 @@ const WATCH_BYTES: usize = 64 << 10;
 /// For a system that does not report its memory.
 const ASSUMED_MEMORY_BYTES: usize = 8 << 30;
 
+/// With whether it is the permit of a watch.
 #[derive(Clone)]
-pub struct ConnectionPermit(Arc<Mutex<OwnedSemaphorePermit>>);
+pub struct ConnectionPermit(Arc<Mutex<(OwnedSemaphorePermit, bool)>>);
 
 pub struct WatchLimit {
     permits: Arc<Semaphore>,
@@ -23,7 +24,12 @@ pub struct WatchLimit {
 
 impl ConnectionPermit {
     pub fn new(permit: OwnedSemaphorePermit) -> Self {
-        Self(Arc::new(Mutex::new(permit)))
+        Self(Arc::new(Mutex::new((permit, false))))
+    }
+
+    /// Such a connection is closed after its response.
+    pub fn is_for_watch(&self) -> bool {
+        self.0.lock().1
     }
 }
 
@@ -37,11 +43,11 @@ impl WatchLimit {
         Self { permits: Arc::new(Semaphore::new(count.min(Semaphore::MAX_PERMITS))), refusal }
     }
 
-    /// The connection counts as a watch from now on, so it must be closed after the response.
+    /// The connection counts as a watch from now on.
     pub fn admit_watch(&self, connection: &ConnectionPermit) -> Result<(), ApiError> {
         let permit =
             self.permits.clone().try_acquire_owned().map_err(|_| ApiError::for_overload(self.refusal.clone()))?;
-        *connection.0.lock() = permit;
+        *connection.0.lock() = (permit, true);
         Ok(())
     }
 }

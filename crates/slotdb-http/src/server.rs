@@ -220,7 +220,11 @@ async fn serve_stream(
             Err(reached_limit) => _ = request.extensions_mut().insert(reached_limit),
         }
         let logged_request = LoggedRequest::new(request.headers(), source_address);
-        router.call(request).map_ok(|mut response| {
+        let permit = admission.clone().ok();
+        router.call(request).map_ok(move |mut response| {
+            if permit.is_some_and(|permit| permit.is_for_watch()) {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
             context.request_log.finish_request(logged_request, &mut response);
             response
         })

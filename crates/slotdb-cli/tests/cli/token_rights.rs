@@ -391,3 +391,23 @@ fn add_token_removes_rights_only_on_request() {
     add("shop --allow seats=read --replace-rights").expect_exit_code(0);
     assert_eq!(read_rights(), json!({"seats": ["read"]}));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pushed_watches_snapshots_and_views_need_the_right_to_every_table() {
+    let node = SecureNode::start(&NAMED_TOKENS).await;
+    let (admin, reader) = (node.connect("admin").await, node.connect("read").await);
+    let writes = admin.transaction().put("own", 1, json!({})).put("other", 1, json!({}));
+    let after = slotdb::Position(writes.commit().await.unwrap().position.0 - 1);
+    for (table, is_permitted) in [("own", true), ("other", false)] {
+        let options = slotdb::WatchOptions::new().table("own", KeyRange::all()).table(table, KeyRange::all());
+        let results = [
+            reader.watch_tables(options.clone(), after).next_change_set().await.map(|set| set.changes.len()),
+            reader.watch_from_snapshot(options).next_change_set().await.map(|set| set.changes.len()),
+            reader.view(table, KeyRange::all()).read_rows().await.map(|page| page.rows.len()),
+        ];
+        for result in results {
+            let is_denied = matches!(result, Err(slotdb::Error::Refused(slotdb::RefusalReason::PermissionDenied(_))));
+            assert!(if is_permitted { result == Ok(1) } else { is_denied }, "{table}: {result:?}");
+        }
+    }
+}

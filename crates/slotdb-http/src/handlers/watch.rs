@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::HeaderName;
-use axum::http::header::{CONNECTION, CONTENT_TYPE};
+use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -73,6 +73,8 @@ async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> Ca
     let after = last_event_id.or(call.parse_parameter("after")?).map(Position);
     let is_snapshot_pending = has_snapshot && after.is_none();
 
+    // Thousands of watches resume at once, and must not hold the permits of other requests during the reads below.
+    call.connection_permit.iter().try_for_each(|permit| call.context.watches.admit_watch(permit))?;
     // These reads report an unknown table or position while a status code can still say so.
     let probes = options.get_ranges().iter().cloned().map(|(table, range)| {
         database.query(Query::Scan { table, index: None, range, is_reverse: false, limit: 1, selection: None })
@@ -84,7 +86,6 @@ async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> Ca
         database.with_consistency(Consistency::AtPosition(after)).query(Query::Tables).await?;
     }
 
-    call.connection_permit.iter().try_for_each(|permit| call.context.watches.admit_watch(permit))?;
     let (watch, first_event) = match is_snapshot_pending {
         true => (database.watch_from_snapshot(options), COMMENT.into()),
         false => (database.watch_tables(options, after), format_progress(after)),
@@ -109,11 +110,7 @@ async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> Ca
     });
     let events = stream::iter([first_event]).chain(changes);
     let events = events.take_until(call.context.shutdown.child_token().cancelled_owned()).map(Ok::<_, Infallible>);
-    let headers = [
-        (CONTENT_TYPE, "text/event-stream"),
-        (CONNECTION, "close"),
-        (HeaderName::from_static("x-accel-buffering"), "no"),
-    ];
+    let headers = [(CONTENT_TYPE, "text/event-stream"), (HeaderName::from_static("x-accel-buffering"), "no")];
     Ok((headers, Body::from_stream(events)).into_response())
 }
 

@@ -9,12 +9,14 @@ use tokio::time::Instant;
 
 use super::{Database, Page, Scan, Watch, WatchOptions};
 use crate::runtime::{Mutex, ProcessIdentity};
-use crate::{Consistency, KeyRange, Position, Result, TableChangeSet};
+use crate::{Consistency, InvalidInput, KeyRange, Position, Result, TableChangeSet};
 
 /// The result of [`Database::view`]. Tasks and threads may share it.
 #[must_use = "nothing is read until `read_rows` is awaited"]
 pub struct View {
     database: Database,
+    /// Of the handle that created it.
+    consistency: Consistency,
     scan: Scan,
     options: WatchOptions,
     process: ProcessIdentity,
@@ -28,9 +30,11 @@ struct RangeCopy {
 
 impl Database {
     /// A copy of the rows of `table` within `range`, which one watch keeps current from its first read on.
+    /// Its reads are `Local`. They are invalid if this handle reads at a position or time.
     pub fn view(&self, table: &str, range: KeyRange) -> View {
         View {
             database: self.with_consistency(Consistency::Local),
+            consistency: self.consistency,
             scan: Scan::new(table, range.clone()),
             options: WatchOptions::new().table(table, range),
             process: ProcessIdentity::get_current(),
@@ -55,6 +59,12 @@ impl View {
     }
 
     async fn read_page(&self) -> Result<Page> {
+        if let Consistency::AtPosition(_) | Consistency::AtTime(_) = self.consistency {
+            return Err(InvalidInput::new(
+                "a view has the present rows, but its handle reads at a position or time; use a scan",
+            )
+            .into());
+        }
         let (started_at, sessions) = (Instant::now(), &self.database.sessions);
         if !sessions.has_unfolded_inserts(&self.scan.table) {
             let min_position = sessions.get_last_position().max(self.database.min_position);

@@ -115,6 +115,10 @@ async fn view_equals_a_scan_at_its_position_across_writes_expiries_a_failover_an
         assert!(page.position >= position);
         assert_eq!(page, past.scan(Scan::new("rows", range.clone())).await.unwrap());
     }
+    for consistency in [Consistency::AtPosition(Position(3)), Consistency::AtTime(slotdb::Timestamp(1))] {
+        let result = database.with_consistency(consistency).view("rows", range.clone()).read_rows().await;
+        assert!(matches!(result, Err(Error::InvalidInput(_))), "{result:?}");
+    }
     database.drop_table("rows").await.unwrap();
     assert!(matches!(view.read_rows().await, Err(Error::InvalidInput(_))));
     database.create_table("rows", Default::default()).await.unwrap();

@@ -31,6 +31,8 @@ pub use target::Target;
 use crate::history::{BestAvailable, ClientInfo, Clock, Schedule, Table, Write};
 use crate::workload::{Workload, WorkloadArgs};
 
+/// A node executes 32 reads of one connection at a time, so a few connections would not reach the bucket's limit.
+const CONNECTIONS_PER_SCRAPER: usize = 64;
 const OBSERVER_INTERVAL: Duration = Duration::from_millis(2);
 /// How long observers and watches outlast the load, to see its last writes.
 const OBSERVER_GRACE_PERIOD: Duration = Duration::from_millis(1200);
@@ -106,8 +108,11 @@ pub fn run_worker_process() -> anyhow::Result<()> {
     // An embedded node opens after the start, so that its election is part of the run.
     let is_embedded = matches!(config.target, Target::Embedded { .. });
     let open_databases = async || {
-        let connection_count =
-            if config.role == Role::Buyer { config.select_share(config.load.get_connection_count()).len() } else { 1 };
+        let connection_count = match config.role {
+            Role::Buyer => config.select_share(config.load.get_connection_count()).len(),
+            Role::Scraper => CONNECTIONS_PER_SCRAPER,
+            _ => 1,
+        };
         futures::stream::iter(0..connection_count).then(|_| open_database()).try_collect::<Vec<_>>().await
     };
     if config.role == Role::Buyer && config.load.stored_rows > 0 {
