@@ -259,7 +259,8 @@ export class Database {
   /** Declares a type for each path, as in `{ cents: "integer", note: "string?" }`, and checks the existing rows. */
   async setSchema(table: string, fields: Record<string, string>): Promise<void> {
     // A `Map` has no such entries, and would remove the schema.
-    if (Object.prototype.toString.call(fields) !== "[object Object]") throw new TypeError("fields must be a plain object");
+    if (Object.prototype.toString.call(fields) !== "[object Object]")
+      throw new TypeError("fields must be a plain object");
     await executeCall(this.#native, { set_schema: { table, fields: Object.entries(fields) } });
   }
 

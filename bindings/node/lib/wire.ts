@@ -330,7 +330,14 @@ export function decodeTable({ name, options, indexes, declared_fields }: WireTab
     name,
     direct: options.direct,
     indexes: indexes.map(({ name, paths, is_unique, is_ready, build_error, included_paths }) => {
-      return { name, paths, unique: is_unique, ready: is_ready, buildError: build_error, includedPaths: included_paths };
+      return {
+        name,
+        paths,
+        unique: is_unique,
+        ready: is_ready,
+        buildError: build_error,
+        includedPaths: included_paths,
+      };
     }),
     declaredFields: declared_fields,
   };

@@ -20,7 +20,8 @@ test("a mirrored write is on the mirror", async (context) => {
     SLOTDB_STATE_DIRECTORY: emulator.directory,
   });
   /** @param {string} url */
-  const startNode = (url) => startServer(context, () => ["serve", "--bucket", url, "--listen", "127.0.0.1:0", "--no-http"]);
+  const startNode = (url) =>
+    startServer(context, () => ["serve", "--bucket", url, "--listen", "127.0.0.1:0", "--no-http"]);
 
   const { server, addresses } = await startNode(PRIMARY_URL);
   const primary = Database.connect(addresses, { timeoutMs: TIMEOUT_MS });

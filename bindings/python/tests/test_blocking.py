@@ -65,7 +65,7 @@ def test_expiry_history_and_range_checks(database: slotdb.Database, table: str) 
     past, present = database.with_options(at_position=first.position).get(table, 1), database.get(table, 1)
     assert past is not None and past.expires_at_ms is not None and past.version == first.position
     assert present is not None and (present.value, present.expires_at_ms) == ({"b": 2}, None)
-    assert slotdb.TableInfo(table, True, []) in database.list_tables()
+    assert slotdb.TableInfo(table, True, [], {}) in database.list_tables()
 
 
 def test_values_decode_as_the_json_module_does(addresses: str, database: slotdb.Database, table: str) -> None:

@@ -34,6 +34,7 @@ def test_every_result_class_is_copied(database: slotdb.Database, table: str, cop
         *(next(database.scan_pages(table)), change_set, change_set.changes[0], table_info, table_info.indexes[0]),
         database.run_transaction_once(f"{table}-run", lambda transaction: 7),
         database.list_conflicts(after=start)[0],
+        slotdb.SubscriptionStatus("feed", [table], start, 0, None),
     ]
     classes = {value for value in vars(_types).values() if isinstance(value, type) and dataclasses.is_dataclass(value)}
     assert {type(result) for result in results} == classes

@@ -19,7 +19,8 @@ def test_the_retention_is_read_as_it_was_set(database: slotdb.Database) -> None:
     assert database.get_retention()["history_ms"] == 86_400_000
 
 
-def test_a_schema_and_included_fields_are_listed(database: slotdb.Database, table: str) -> None:
+def test_a_schema_and_included_fields_are_listed(database: slotdb.Database) -> None:
+    database.create_table(table := "refunds")
     database.set_schema(table, {"cents": "integer", "note": "string?"})
     database.create_index(table, "by_event", ["event"], include=["cents"])
     with pytest.raises(slotdb.InvalidInputError, match="must have the type integer"):

@@ -3,7 +3,7 @@
 Cancelling a write does not withdraw it: it may still be applied, once.
 """
 
-from collections.abc import Mapping, AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Any, Self, TypeVar, Unpack
 
 from . import _native
@@ -177,7 +177,9 @@ class AsyncDatabase(BaseDatabase):
     async def create_table(self, table: str, *, direct: bool = False) -> int:
         return await self._native.create_table(table, direct)
 
-    async def create_index(self, table: str, name: str, paths: Sequence[str], *, unique: bool = False, include: Sequence[str] = ()) -> None:
+    async def create_index(
+        self, table: str, name: str, paths: Sequence[str], *, unique: bool = False, include: Sequence[str] = ()
+    ) -> None:
         await self._native.create_index(table, name, paths, unique, include)
 
     async def set_schema(self, table: str, fields: Mapping[str, str]) -> None:

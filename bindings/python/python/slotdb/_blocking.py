@@ -1,6 +1,6 @@
 """The blocking API. Calls release the GIL while they wait, and objects may be shared between threads."""
 
-from collections.abc import Mapping, Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Self, TypeVar, Unpack
 
 from . import _native
@@ -185,7 +185,9 @@ class Database(BaseDatabase):
         """Succeeds without effect if the table exists with the same options. Returns the position."""
         return self._native.create_table(table, direct).wait()
 
-    def create_index(self, table: str, name: str, paths: Sequence[str], *, unique: bool = False, include: Sequence[str] = ()) -> None:
+    def create_index(
+        self, table: str, name: str, paths: Sequence[str], *, unique: bool = False, include: Sequence[str] = ()
+    ) -> None:
         """Builds an index on the JSON fields at `paths` and waits until it is ready."""
         self._native.create_index(table, name, paths, unique, include).wait()
 

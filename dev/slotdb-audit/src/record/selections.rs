@@ -16,7 +16,7 @@ use crate::schema::{DOCUMENTS, TAG_FIELD, get_integer};
 
 /// The model does not have it. It has more rows than the entry that sets a schema checks.
 const REFUNDS: &str = "refunds";
-const REFUND_COUNT: i64 = 1500;
+const REFUND_COUNT: i64 = 1000;
 const CENTS_FIELD: &str = "cents";
 
 pub async fn run_selections(client: Client, mut rng: StdRng, stop: CancellationToken) {
