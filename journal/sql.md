@@ -61,7 +61,7 @@ A tester (a model) ran about 600 written statements and 6,000 random ones with j
 | Intervals were grouped by their fields; `power` and `stddev` of exact numbers were floats; `ln(0)` was infinite; a `WITH` query with `random()` ran for each use | Errors |
 | A filter above a join compared `c.id` with itself instead of `b.id` | DataFusion's physical filter pushdown is off; the logical one remains |
 
-A quotient has 20 decimal places, whereas PostgreSQL chooses at least 16 significant digits for each value. An Arrow column has one scale, so the last digits can differ.
+All of these fixes were later replaced by [the allowlist](sql-allowlist.md).
 The first wide type had 76 digits, and then had no common type with an operand of a greater scale.
 The first bound for `lpad` was a check of its count argument, which the optimizer folded once instead of for each row; the function itself is now wrapped.
 

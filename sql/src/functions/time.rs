@@ -1,11 +1,8 @@
 //! Dates, times and intervals. The session's time zone is UTC.
 
-use std::sync::LazyLock;
-
 use chrono::{Datelike, Months, NaiveDate, NaiveDateTime, NaiveTime, Offset, TimeDelta, TimeZone, Timelike};
 use chrono_tz::Tz;
 use datafusion::arrow::datatypes::IntervalMonthDayNano as Interval;
-use regex::Regex;
 
 use super::numeric::Numeric;
 use super::{fail, refuse};
@@ -18,11 +15,6 @@ const DAY: i64 = 24 * HOUR;
 /// Earlier rules differ between builds of the time zone database, and `chrono-tz` has no later ones.
 const ZONE_YEARS: std::ops::RangeInclusive<i32> = 1980..=2098;
 
-static TIME_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r"(?-u)^(\d{4})-(\d\d)-(\d\d)(?:[T ](\d\d):(\d\d)(?::(\d\d)(\.\d{1,9})?)? ?(?:Z|UTC|([+-])(\d\d)(?::?(\d\d))?)?)?$";
-    Regex::new(pattern).expect("the pattern is valid")
-});
-
 pub fn check_range<T: Datelike>(time: Option<T>) -> Result<T> {
     let time = time.filter(|time| (1..=9999).contains(&time.year()));
     time.map_or_else(|| fail("the date is invalid, or outside the years 1 to 9999"), Ok)
@@ -30,18 +22,42 @@ pub fn check_range<T: Datelike>(time: Option<T>) -> Result<T> {
 
 /// The date as written, the local time and its offset from UTC.
 pub fn parse_time(text: &str) -> Result<(NaiveDate, NaiveDateTime, TimeDelta)> {
-    let parse = || {
-        let parts = TIME_PATTERN.captures(text.trim_ascii())?;
-        let get_number = |index| parts.get(index).and_then(|part| part.as_str().parse().ok()).unwrap_or(0u32);
-        let date = NaiveDate::from_ymd_opt(get_number(1) as i32, get_number(2), get_number(3))?;
-        let fraction: f64 = parts.get(7).map_or(Some(0.0), |part| part.as_str().parse().ok())?;
-        let time = date.and_hms_opt(get_number(4), get_number(5), get_number(6))?
-            + TimeDelta::microseconds((fraction * 1e6).round_ties_even() as i64);
-        let offset = TimeDelta::minutes((get_number(9) * 60 + get_number(10)).into());
-        let offset = if parts.get(8).is_some_and(|sign| sign.as_str() == "-") { -offset } else { offset };
-        (get_number(9) < 16 && get_number(10) < 60 && date.year() > 0).then_some((date, time, offset))
-    };
-    parse().map_or_else(|| fail(format!("'{text:.60}' is not a time such as 2027-01-07 or 2027-01-07T13:00:00Z")), Ok)
+    let message = || format!("'{text:.60}' is not a time such as 2027-01-07 or 2027-01-07T13:00:00Z");
+    scan_time(text.trim_ascii()).map_or_else(|| fail(message()), Ok)
+}
+
+/// Removes `prefix` and `digit_count` digits from the start of `text`, if it has both.
+fn take_number(text: &mut &str, prefix: &str, digit_count: usize) -> Option<u32> {
+    let (digits, rest) = text.strip_prefix(prefix)?.split_at_checked(digit_count)?;
+    let number = digits.parse().ok().filter(|_| !digits.starts_with('+'))?;
+    *text = rest;
+    Some(number)
+}
+
+fn scan_time(mut text: &str) -> Option<(NaiveDate, NaiveDateTime, TimeDelta)> {
+    let text = &mut text;
+    let year = take_number(text, "", 4).filter(|year| *year > 0)?;
+    let date = NaiveDate::from_ymd_opt(year as i32, take_number(text, "-", 2)?, take_number(text, "-", 2)?)?;
+    if text.is_empty() {
+        return Some((date, date.into(), TimeDelta::zero()));
+    }
+    let (hour, minute) = (take_number(text, "T", 2).or_else(|| take_number(text, " ", 2))?, take_number(text, ":", 2)?);
+    let second = take_number(text, ":", 2);
+    let mut time = date.and_hms_opt(hour, minute, second.unwrap_or(0))?;
+    if second.is_some() && text.starts_with('.') {
+        let (fraction, rest) = text.split_at(1 + text[1..].bytes().take(9).take_while(u8::is_ascii_digit).count());
+        time += TimeDelta::microseconds((fraction.parse::<f64>().ok()? * 1e6).round_ties_even() as i64);
+        *text = rest;
+    }
+    *text = text.strip_prefix(' ').unwrap_or(text);
+    if matches!(*text, "" | "Z" | "UTC") {
+        return Some((date, time, TimeDelta::zero()));
+    }
+    let is_negative = text.starts_with('-');
+    let hours = take_number(text, if is_negative { "-" } else { "+" }, 2)?;
+    let minutes = take_number(text, ":", 2).or_else(|| take_number(text, "", 2)).unwrap_or(0);
+    let offset = TimeDelta::minutes((hours * 60 + minutes).into());
+    (text.is_empty() && hours < 16 && minutes < 60).then_some((date, time, if is_negative { -offset } else { offset }))
 }
 
 pub fn format_time(time: NaiveDateTime) -> String {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::json::{Document, ParsedValue, compare_values};
+use super::json::{Document, MemberFinder, ParsedValue, compare_values};
 use super::{Comparison, Value};
 
 /// What the lookup of one field costs, in bytes of text that could be scanned meanwhile.
@@ -67,6 +67,8 @@ impl Selection {
 /// Applies a valid [`Selection`] to values.
 pub struct RowSelector<'a> {
     filters: Vec<(&'a FieldFilter, ParsedValue<'a>)>,
+    /// For the first filter.
+    finder: Option<MemberFinder>,
     /// `None` keeps the whole value.
     members: Option<Vec<SelectedMember<'a>>>,
     evaluated_bytes: usize,
@@ -89,7 +91,25 @@ impl<'a> RowSelector<'a> {
             ScanOutput::Fields(paths) => Some(group_paths(&Vec::from_iter(paths.iter().map(Vec::as_slice)), 0)),
             ScanOutput::Rows | ScanOutput::Count => None,
         };
-        Self { filters, members, evaluated_bytes: 0 }
+        Self {
+            filters,
+            finder: selection.filters.first().map(|filter| MemberFinder::new(&filter.path)),
+            members,
+            evaluated_bytes: 0,
+        }
+    }
+
+    /// `false` only if a row fails a filter. `bytes` contains its value.
+    #[inline]
+    pub fn may_pass(&mut self, bytes: &[u8]) -> bool {
+        let Some((finder, (filter, operand))) = self.finder.as_ref().zip(self.filters.first()) else { return true };
+        finder.may_have_member(bytes, |token| {
+            self.evaluated_bytes += LOOKUP_COST_BYTES + token.len();
+            match (filter.comparison, token, filter.operand.trim_ascii()) {
+                (Comparison::Equal, [b'"', ..], operand @ [b'"', ..]) if !operand.contains(&b'\\') => token == operand,
+                _ => str::from_utf8(token).ok().is_none_or(|text| passes_filter(text, filter, operand)),
+            }
+        })
     }
 
     /// The selected part of `value`, or `None` if its row fails a filter.
@@ -101,9 +121,7 @@ impl<'a> RowSelector<'a> {
         for (filter, operand) in &self.filters {
             let text = document.get_field(&filter.path)?;
             self.evaluated_bytes += LOOKUP_COST_BYTES + text.len();
-            let field = ParsedValue::new(&text);
-            let is_kept = filter.keeps_other_types && field.has_other_type(operand);
-            (is_kept || compare_values(&field, filter.comparison, operand)).then_some(())?;
+            passes_filter(&text, filter, operand).then_some(())?;
         }
         let Some(members) = &self.members else { return Some(value) };
         let mut text = Vec::new();
@@ -115,6 +133,11 @@ impl<'a> RowSelector<'a> {
     pub fn get_evaluated_bytes(&self) -> usize {
         self.evaluated_bytes
     }
+}
+
+fn passes_filter(text: &str, filter: &FieldFilter, operand: &ParsedValue<'_>) -> bool {
+    let field = ParsedValue::new(text);
+    filter.keeps_other_types && field.has_other_type(operand) || compare_values(&field, filter.comparison, operand)
 }
 
 /// The JSON object that [`ScanOutput::Fields`] with `paths` makes of `document`.
@@ -185,6 +208,40 @@ mod tests {
             let selection = Selection { filters: Vec::new(), output: ScanOutput::Fields(paths) };
             assert_eq!(select_text(&selection, text).as_deref(), Some(expected));
         }
+    }
+
+    #[test]
+    fn the_search_of_the_text_rules_out_no_row_that_passes() {
+        let values =
+            ["1", "1.0 ", "2", "null", "true", r#""1""#, r#""a""#, r#""\u0061""#, r#""a,}""#, r#"{"a":1}"#, "[1]"];
+        let names = [r#""a""#, r#""\u0061""#, r#""b""#, r#"",""#];
+        let members = Vec::from_iter(names.iter().flat_map(|name| values.map(|value| format!("{name} : {value}"))));
+        let mut excluded_count = 0;
+        for (path, operand) in ["a", "b.a", ","].into_iter().flat_map(|path| values.map(|operand| (path, operand))) {
+            for (comparison, keeps_other_types) in [
+                (Comparison::Equal, true),
+                (Comparison::Equal, false),
+                (Comparison::Less, true),
+                (Comparison::NotEqual, false),
+            ] {
+                let filters = vec![FieldFilter { keeps_other_types, ..FieldFilter::new(path, comparison, operand) }];
+                let selection = Selection { filters, output: ScanOutput::Rows };
+                let mut selector = RowSelector::new(&selection);
+                for text in
+                    members.iter().flat_map(|first| members.iter().map(move |second| format!("{{{first},{second}}}")))
+                {
+                    if !selector.may_pass(text.as_bytes()) {
+                        excluded_count += 1;
+                        assert_eq!(
+                            selector.select_value(Value::Json(text.clone().into())),
+                            None,
+                            "{text} {selection:?}"
+                        );
+                    }
+                }
+            }
+        }
+        assert!(excluded_count > 50_000, "{excluded_count}");
     }
 
     #[test]

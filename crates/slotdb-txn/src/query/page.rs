@@ -47,6 +47,9 @@ impl<'a> PageBuilder<'a> {
         if self.selector.is_none() {
             self.page.append_encoded_row(block.get_encoded_entry(index), visible_until);
         } else if self.reads_values {
+            if self.selector.as_mut().is_some_and(|selector| !selector.may_pass(block.get_encoded_entry(index))) {
+                return;
+            }
             let row = block.get_record(index).and_then(|record| record.into_row(block.share_key(index), Timestamp(0)));
             row.into_iter().for_each(|row| self.add_row(row));
         } else if !self.count_row(visible_until)

@@ -8,6 +8,7 @@ mod comparison;
 mod document;
 mod edit;
 mod object;
+mod prefilter;
 mod tokens;
 mod validation;
 
@@ -15,6 +16,7 @@ pub use self::comparison::evaluate_comparison;
 pub(crate) use self::comparison::{ParsedValue, compare_values};
 pub use self::document::{Document, EditError};
 pub use self::edit::EditFailure;
+pub(crate) use self::prefilter::MemberFinder;
 use self::tokens::decode_string;
 pub use self::validation::{decode_text, validate_text};
 use super::key::{encode_part, encode_string};
