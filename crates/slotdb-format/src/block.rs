@@ -264,6 +264,7 @@ impl RowBlock {
         self.keyspaces[self.keyspaces.partition_point(|(_, end)| *end <= index)].0
     }
 
+    #[inline]
     pub fn get_key(&self, index: usize) -> &[u8] {
         &self.bytes[self.entries[index].get_key_range()]
     }
@@ -272,15 +273,18 @@ impl RowBlock {
         self.bytes.slice(self.entries[index].get_key_range())
     }
 
+    #[inline]
     pub fn get_key_prefix(&self, index: usize) -> KeyPrefix {
         self.entries[index].key_prefix
     }
 
     /// The entry is a row at the log times before this one.
+    #[inline]
     pub fn get_visible_until(&self, index: usize) -> Timestamp {
         self.entries[index].visible_until
     }
 
+    #[inline]
     pub fn get_encoded_entry(&self, index: usize) -> &[u8] {
         let end = self.entries.get(index + 1).map_or(self.bytes.len(), |next| next.offset as usize);
         &self.bytes[self.entries[index].offset as usize..end]

@@ -78,7 +78,8 @@ impl Snapshot {
         let reader = if builder.reads_values { header_reader.0 } else { &header_reader };
         let (mut scanner, mut is_reserved) = (self.create_merging_scanner(reader, request, unfolded), true);
         let visit = |block: &RowBlock, index| {
-            is_reserved = reserve_bytes(builder.page.get_size_bytes() + block.get_encoded_entry(index).len());
+            is_reserved = builder.page.counted_rows.is_some()
+                || reserve_bytes(builder.page.get_size_bytes() + block.get_encoded_entry(index).len());
             if !is_reserved || self.time >= block.get_visible_until(index) {
                 return break_if(!is_reserved);
             }
