@@ -258,7 +258,7 @@ fn restore_table_that_fails_after_the_creation_of_its_table_is_incomplete() {
     let (fixture, listener) = (Fixture::start(&["t"]), TcpListener::bind("127.0.0.1:0").unwrap());
     let position = put_row(&fixture.server, &["t", "1", "7"]);
     let restore = format!("restore-table t --as copy --at-position {position}");
-    let command_line = format!("{restore} --timeout-ms 2000 --nodes {}", listener.local_addr().unwrap());
+    let command_line = format!("{restore} --timeout-ms 2000 --no-discovery --nodes {}", listener.local_addr().unwrap());
     let command = fixture.create_command(&command_line).spawn().unwrap();
     // Forwards the requests until the table exists.
     let node_address = fixture.server.addresses.split(',').next().unwrap();
@@ -287,7 +287,7 @@ fn import_that_is_killed_while_it_ends_its_attempts_is_resumed() {
     fixture.write_numbered_rows(1001);
     fixture.run_command("put t 1000 0").expect_exit_code(0);
     fixture.run_command(IMPORT).expect_error("already has a row [1000]");
-    let command_line = format!("{IMPORT} --replace --nodes {}", listener.local_addr().unwrap());
+    let command_line = format!("{IMPORT} --replace --no-discovery --nodes {}", listener.local_addr().unwrap());
     let mut command = fixture.create_command(&command_line).spawn().unwrap();
     forward_connection(&listener, &fixture.server.addresses, Some(":end"));
     fixture.run_command("put t 7 0").expect_exit_code(0);
@@ -303,7 +303,7 @@ fn batch_whose_outcome_cannot_be_resolved_is_not_sent_in_parts() {
     let mut fixture = Fixture { server: store.start_node(store::LIVE, "100"), directory: tempfile::tempdir().unwrap() };
     fixture.run_command("create-table t").expect_exit_code(0);
     fixture.write_numbered_rows(100);
-    let command_line = format!("{IMPORT} --nodes {}", listener.local_addr().unwrap());
+    let command_line = format!("{IMPORT} --no-discovery --nodes {}", listener.local_addr().unwrap());
     let command = fixture.create_command(&command_line).spawn().unwrap();
     let client = forward_connection(&listener, &fixture.server.addresses, Some("\"id\""));
     wait_until("the batch has committed", || fixture.run_command("get t 7").exit_code == Some(0));
