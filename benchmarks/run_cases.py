@@ -139,6 +139,7 @@ CASES: dict[str, tuple[str, str]] = {
             "rejected-creates",
             "large-inserts",
             "large-reads",
+            "reports",
             "flood",
             "random",
         ]

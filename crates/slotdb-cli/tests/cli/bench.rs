@@ -106,7 +106,7 @@ fn a_rolling_restart_fails_no_request_and_the_report_is_complete() {
 #[test]
 fn every_neighbour_that_sends_requests_gets_the_answers_that_it_expects() {
     let kinds = "field-updates field-checks exists-checks bulk-replacement increments rejected-creates large-inserts \
-        large-reads flood uncached-writes";
+        large-reads reports flood uncached-writes";
     for kind in kinds.split_whitespace() {
         let report = run_onsale(&format!("--duration 1 --neighbour {kind} --neighbour-rows 20"));
         assert_positive(&report, &["neighbour_answered_per_second", "neighbour_p99_ms"]);

@@ -153,3 +153,15 @@ pub async fn find_queue_head(client: &Client, deleted_count: u64) -> anyhow::Res
     }
     Ok(())
 }
+
+/// What a node does for the scans of `slotdb-sql`. The first filter passes every row, so each is parsed.
+pub async fn count_matches(client: &Client, row_count: u64) -> anyhow::Result<()> {
+    load_small_rows(client, row_count).await?;
+    let send = async |index: u64| {
+        let rank = 1 + index % row_count.saturating_sub(1).max(1);
+        let path = format!("tables/{TABLE}/count?where={}", json!([["rank", "!=", null], ["rank", "==", rank]]));
+        let Some(answer) = client.measure_request(Method::GET, &path, &Value::Null, COMMITTED).await else { return };
+        client.check_answer(answer["row_count"] == 1, format_args!("the count of the rank {rank} is {answer}"));
+    };
+    client.run_closed_loop(8, send).await
+}

@@ -41,6 +41,8 @@ pub enum NeighbourKind {
     LargeInserts,
     /// Scan and get 256 rows of 1 MB.
     LargeReads,
+    /// Count the matches of a filter among a million rows, on 8 connections.
+    Reports,
     /// Put 10 small rows, on 2,000 connections.
     Flood,
     /// Build indexes on a million rows.
@@ -113,6 +115,7 @@ pub async fn run_neighbour(args: NeighbourArgs) -> anyhow::Result<()> {
         NeighbourKind::RejectedCreates => requests::create_existing_row(&client).await,
         NeighbourKind::LargeInserts => requests::insert_large_rows(&client).await,
         NeighbourKind::LargeReads => requests::read_large_rows(&client, row_count).await,
+        NeighbourKind::Reports => background::count_matches(&client, row_count).await,
         NeighbourKind::Flood => requests::put_small_rows(&client).await,
         NeighbourKind::Backfill => background::build_indexes(&client, row_count).await,
         NeighbourKind::Expiry => background::expire_rows(&client, row_count).await,
