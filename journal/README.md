@@ -113,6 +113,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A node on each of 60 machines](many-nodes.md)
 - [What separate machines showed](multi-machine.md)
 - [The national on-sale as a benchmark](national-benchmark.md)
+- [Watches and views](watches.md)
 - [The limit on separate machines](network-roofline.md)
 - [Tuning the peer](peer-slatedb.md)
 - [Comparison with the previous release](release-comparison.md)

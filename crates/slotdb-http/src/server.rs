@@ -66,10 +66,12 @@ pub struct HttpOptions {
 
 impl HttpOptions {
     pub fn new(listen_address: SocketAddr) -> Self {
+        let memory_bytes = read_memory_bytes();
         Self {
             listen_address,
-            max_connections: 4096,
-            max_watch_bytes: read_memory_bytes() / 4,
+            // A watch counts here until its request has arrived, and thousands connect at once after a node has failed.
+            max_connections: (memory_bytes >> 20).max(4096),
+            max_watch_bytes: memory_bytes / 4,
             max_buffered_bytes: 256 << 20,
             stall_timeout: Duration::from_secs(30),
             keep_alive_interval: Duration::from_secs(15),
