@@ -46,10 +46,6 @@ pub struct Checkpointer {
     searched_time: Timestamp,
     /// The position of the last purge for which this writer has failed to write a base.
     failed_purge_position: Option<Position>,
-    /// The last attempt at a base has failed, and a base is still needed.
-    has_failed_base: bool,
-    /// See [`Self::take_background_result`].
-    background_result: Option<bool>,
 }
 
 /// The first batches of [`RetainedHistory::unarchived`], read from slots.
@@ -75,8 +71,6 @@ impl Checkpointer {
             base_job: None,
             searched_time: Timestamp(0),
             failed_purge_position: None,
-            has_failed_base: false,
-            background_result: None,
         }
     }
 
@@ -190,12 +184,10 @@ impl Checkpointer {
         bucket: &impl CheckpointBucket,
         record: &CheckpointRecord,
     ) -> Result<(), StorageError> {
-        let had_failed_work = self.has_failed_work();
         let compaction_result = self.engine.start_compactions(record);
         self.base_job.take_if(|job| job.is_obsolete(record));
         let job_result = self.base_job.as_mut().and_then(BaseJob::poll_result);
         let has_no_base = matches!(job_result, Some(Ok(None) | Err(_)));
-        self.has_failed_base &= job_result.is_none();
         let mut base_result = job_result.transpose().map(drop);
         if self.base_job.is_none() || has_no_base {
             let searched_time = self.base_job.take().filter(|_| base_result.is_ok()).and_then(|job| job.expiry_time);
@@ -207,24 +199,7 @@ impl Checkpointer {
         if base_result.is_err() {
             self.failed_purge_position = Some(record.history.purge.position);
         }
-        self.has_failed_base = base_result.is_err() || (self.has_failed_base && self.base_job.is_some());
-        let result = compaction_result.and(base_result);
-        self.background_result = match result {
-            Ok(()) => (had_failed_work && !self.has_failed_work()).then_some(true),
-            Err(StorageError::Damaged { .. } | StorageError::Missing { .. }) => None,
-            Err(_) => Some(false),
-        };
-        result
-    }
-
-    /// What the last [`Self::start_background_work`] has found: `false` for a failure that another node may not have,
-    /// and `true` once all failed work has succeeded. Other successes are no result, since only large jobs may fail.
-    pub fn take_background_result(&mut self) -> Option<bool> {
-        self.background_result.take()
-    }
-
-    fn has_failed_work(&self) -> bool {
-        self.has_failed_base || self.engine.has_failed_compaction()
+        compaction_result.and(base_result)
     }
 
     /// Returns once the job that writes a base has ended, if there is one.

@@ -70,10 +70,6 @@ impl Engine {
         Ok(self.writer.start_compactions(&record.decode_manifest()?, record.engine.settled_below, head)?)
     }
 
-    pub(crate) fn has_failed_compaction(&self) -> bool {
-        self.writer.has_failed_compaction()
-    }
-
     pub async fn wait_for_compactions(&mut self) {
         self.writer.wait_for_compactions().await;
     }

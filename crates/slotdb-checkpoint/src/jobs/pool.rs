@@ -98,7 +98,13 @@ impl JobPool {
             self.worker.counters.repeated_count.fetch_add(u64::from(attempt_index > 0), Relaxed);
             let Some(network) = self.network.as_deref() else { return job.local_attempt.await };
             let started_at = network.read_clock();
-            let record_duration = move |_: &JobOutput| self.record_duration(kind, network.read_clock() - started_at);
+            let node = slot.node.clone();
+            let record_duration = |output: &JobOutput| {
+                let duration = network.read_clock() - started_at;
+                let byte_count: u64 = output.run.iter().map(|(_, info)| info.byte_count).sum();
+                tracing::debug!(?kind, node, attempt_index, ?duration, byte_count, "a job has finished");
+                self.record_duration(kind, duration)
+            };
             let Some((address, remote_job)) = slot.node.clone().zip(job.remote_job) else {
                 return job.local_attempt.await.inspect(record_duration);
             };

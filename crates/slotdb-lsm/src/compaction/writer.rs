@@ -41,8 +41,6 @@ pub struct TreeWriter {
     run_writer: RunWriter,
     dispatcher: Option<Arc<dyn MergeDispatcher>>,
     jobs: Vec<Job>,
-    /// The oldest input run of each failed compaction, until another compaction of that run succeeds.
-    failed_runs: Vec<Vec<TableName>>,
     next_reclaim_at: Timestamp,
     /// Alternates, so that neither old nor dense garbage waits for all of the other kind.
     prefers_aged: bool,
@@ -72,7 +70,6 @@ impl TreeWriter {
             run_writer,
             dispatcher,
             jobs: Vec::new(),
-            failed_runs: Vec::new(),
             next_reclaim_at: Timestamp(0),
             prefers_aged: false,
             searched: Default::default(),
@@ -123,7 +120,6 @@ impl TreeWriter {
         settled_below: CheckpointNumber,
         head: TreeHead,
     ) -> Result<(), TableError> {
-        self.update_failed_runs(manifest);
         let mut errors = Vec::new();
         self.jobs.retain_mut(|job| match job.poll_result() {
             None => true,
@@ -131,7 +127,6 @@ impl TreeWriter {
             Some(Ok(runs)) => runs.as_deref().map(list_names).is_some_and(|names| names != job.input_names),
             Some(Err(error)) => {
                 errors.push(error.clone());
-                self.failed_runs.extend(job.input_names.pop());
                 false
             }
         });
@@ -168,19 +163,6 @@ impl TreeWriter {
             self.jobs.push(Job::start(oldest_runs, &context, task));
         }
         errors.pop().map_or(Ok(()), Err)
-    }
-
-    /// Whether a compaction has failed, and none of the same oldest run has succeeded since.
-    pub fn has_failed_compaction(&self) -> bool {
-        !self.failed_runs.is_empty()
-    }
-
-    /// Removes the runs that `manifest` lacks, and those for which a job has a newer result.
-    fn update_failed_runs(&mut self, manifest: &Manifest) {
-        self.failed_runs.retain(|names| {
-            manifest.runs.iter().any(|run| run.iter().map(|(name, _)| name).eq(names))
-                && !self.jobs.iter_mut().any(|job| job.input_names.last() == Some(names) && job.poll_result().is_some())
-        });
     }
 
     /// The records of `manifest` as one run without garbage, in a single step. The running compactions are cancelled.
