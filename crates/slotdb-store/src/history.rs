@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use object_store::ObjectStore;
 use slotdb_checkpoint::{ArchiveStore, CheckpointBucket, StorageError, read_newest};
-use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse, StoredObject};
+use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse, StoredObject};
 use slotdb_format::time::Instant;
 use slotdb_history::{HistoryBucket, UncopiedBatches};
 use slotdb_lsm::table::ReadPriority;
@@ -56,8 +56,7 @@ impl ArchiveStore for ObjectClient {
     }
 
     fn write_object(&self, path: String, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), StorageError>> {
-        let client = self.clone();
-        async move { client.put_payload(&path, chunks.into_iter().collect(), PutCondition::Overwrite).await }.boxed()
+        self.start_upload(path, chunks).boxed()
     }
 }
 

@@ -15,6 +15,7 @@ mod segments;
 mod service;
 mod sizes;
 mod tables;
+mod transfer_window;
 mod zonal;
 
 pub use background::{create_worker, start_checkpointer, start_engine, start_threads};

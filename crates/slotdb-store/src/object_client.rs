@@ -32,6 +32,7 @@ use crate::bucket::{parse_inbox_path, to_stored_object};
 use crate::deletion::delete_paths;
 use crate::hedge::GetHedger;
 use crate::read_budgets::ReadBudgets;
+use crate::transfer_window::{MIN_WINDOW_UPLOAD_BYTES, TransferWindows};
 use crate::zonal::{ZonalBuckets, parse_url_path};
 use crate::{Bucket, BucketError};
 
@@ -56,6 +57,8 @@ pub struct ObjectClient {
     pub is_regional_only: bool,
     /// If set, when the floor may next be written.
     floor_due_at: Option<Arc<Mutex<Instant>>>,
+    /// Without them, background transfers may take the whole link.
+    pub(crate) transfer_windows: Option<Arc<TransferWindows>>,
     /// See [`Self::with_substitute_floor`].
     substitute_floor: Option<Floor>,
 }
@@ -74,6 +77,7 @@ impl ObjectClient {
             zonal_buckets: None,
             is_regional_only: false,
             floor_due_at: None,
+            transfer_windows: None,
             substitute_floor: None,
         }
     }
@@ -111,6 +115,11 @@ impl ObjectClient {
     /// Delays a write of the floor until `FLOOR_INTERVAL` after the end of the previous one.
     pub(crate) fn with_floor_interval(self) -> Self {
         Self { floor_due_at: Some(Arc::new(Mutex::new(Instant::now()))), ..self }
+    }
+
+    /// Makes the transfers of flushes and merges yield the link to a node's other traffic.
+    pub(crate) fn with_transfer_windows(self) -> Self {
+        Self { transfer_windows: Some(Arc::default()), ..self }
     }
 
     /// A GET of a floor that cannot be decoded returns `floor` instead. Only for a client that does not write.
@@ -164,6 +173,24 @@ impl ObjectClient {
                 })
         })
         .await
+    }
+
+    /// Writes a table or an archive object, whose name is never written with other contents.
+    pub(crate) fn start_upload(
+        &self,
+        path: String,
+        chunks: Vec<Bytes>,
+    ) -> impl Future<Output = Result<(), StorageError>> + use<> {
+        let (client, payload) = (self.clone(), PutPayload::from_iter(chunks));
+        let upload = self.spawn_request(async move {
+            let byte_count = payload.content_length() as u64;
+            let put = client.put_payload(&path, payload, PutCondition::Overwrite);
+            match client.transfer_windows.as_ref().filter(|_| byte_count >= MIN_WINDOW_UPLOAD_BYTES) {
+                Some(windows) => windows.upload.run_transfer(byte_count, put).await,
+                None => put.await,
+            }
+        });
+        async move { upload.await.map_err(to_storage_error)? }
     }
 
     pub(crate) async fn run_request<T: Send + 'static>(

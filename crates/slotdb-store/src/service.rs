@@ -84,7 +84,7 @@ impl CheckpointService {
         config: StorageConfig,
         on_checkpoint: impl Fn(Checkpoint) + Send + Sync + 'static,
     ) -> Result<(Self, Checkpoint), StorageError> {
-        let client = client.with_floor_interval();
+        let client = client.with_floor_interval().with_transfer_windows();
         let cache = create_table_cache(client.clone(), &config);
         let record = read_newest(&client).await?.record;
         let reader = record.open_reader(&cache)?;

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod fairness;
+mod jobs;
 mod limits;
 mod reads;
 mod segments;

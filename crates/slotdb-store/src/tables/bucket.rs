@@ -5,10 +5,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use slotdb_checkpoint::StorageError;
 use slotdb_format::codec::DecodeError;
-use slotdb_format::store::PutCondition;
 use slotdb_lsm::table::{ReadPriority, TableError, TableName, TableStore};
 
 use crate::ObjectClient;
@@ -33,12 +32,7 @@ impl TableStore for ObjectClient {
     }
 
     fn put(&self, name: TableName, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), TableError>> {
-        let client = self.clone();
-        start_request(self, async move {
-            let result =
-                client.put_payload(&name.to_string(), chunks.into_iter().collect(), PutCondition::Overwrite).await;
-            result.map_err(|error| to_table_error(name, error))
-        })
+        self.start_upload(name.to_string(), chunks).map_err(move |error| to_table_error(name, error)).boxed()
     }
 }
 
@@ -81,7 +75,11 @@ pub async fn read_budgeted_range(
         let end = range.end.min(start + MAX_REQUEST_BYTES);
         let started_at = Instant::now();
         let _permit = budget.reserve_bytes(end - start).await;
-        let result = client.get_object_range(path, start..end, class).await;
+        let get = client.get_object_range(path, start..end, class);
+        let result = match client.transfer_windows.as_ref().filter(|_| matches!(priority, ReadPriority::Background)) {
+            Some(windows) => windows.download.run_transfer(end - start, get).await,
+            None => get.await,
+        };
         if !matches!(class, RequestClass::Background) {
             client.counters.count_cache_miss(started_at.elapsed());
         }

@@ -87,7 +87,7 @@ fn runs_in_the_wrong_order_are_caught() {
 
 #[test]
 fn a_checkpoint_with_a_gap_is_caught() {
-    assert_caught(PlantedBug::PublishAfterFlushGap, run_healthy_workers, Property::Durability);
+    assert_caught(PlantedBug::PublishAfterFlushGap, run_uneven_workers, Property::Durability);
 }
 
 #[test]
@@ -118,4 +118,10 @@ fn a_slow_worker_does_not_stall_checkpoints() {
     let stalling_count = count_followers_that_stall_checkpoints();
     set_planted_bug(None);
     assert!(stalling_count > 1, "no worker's fault has hit a job");
+}
+
+/// A third of the archive's PUTs are slow, so jobs finish out of order.
+fn run_uneven_workers(seed: u64) -> CheckResult<RunReport> {
+    let fault = NodeFault::DelayRequests { kind: "PUT archive", delay: SECOND / 2, percentage: 33 };
+    run_scenario(Scenario { faults: vec![(SECOND, Fault::Node(Target::AllNodes, fault))], ..create_scenario(seed) })
 }
