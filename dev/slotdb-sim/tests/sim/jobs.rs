@@ -28,21 +28,23 @@ fn create_scenario(seed: u64) -> Scenario {
     Scenario { duration: 6 * SECOND, ..scenario }
 }
 
-/// `fault` hits one node after another, so it finds each role: leader, checkpointer and worker.
-fn run_with_fault(seed: u64, fault: NodeFault, repair: Option<Fault>) -> CheckResult<RunReport> {
+/// `faults` hit one node after another, so they find each role: leader, checkpointer and worker.
+fn run_with_faults(seed: u64, faults: &[NodeFault]) -> CheckResult<RunReport> {
     let mut scenario = create_scenario(seed);
     for index in 0..NODE_COUNT {
-        let time = SECOND + 2 * SECOND * index as u32;
-        scenario.faults.push((time, Fault::Node(Target::Node((index + seed as usize) % NODE_COUNT), fault)));
-        scenario.faults.extend(repair.map(|repair| (time + SECOND * 19 / 10, repair)));
+        let (time, target) = (SECOND + 2 * SECOND * index as u32, Target::Node((index + seed as usize) % NODE_COUNT));
+        scenario.faults.extend(faults.iter().map(|fault| (time, Fault::Node(target, *fault))));
+        scenario
+            .faults
+            .extend([Fault::HealNetwork, Fault::ReconnectStore].map(|repair| (time + SECOND * 19 / 10, repair)));
     }
     run_scenario(Scenario { duration: 12 * SECOND, ..scenario })
 }
 
-fn assert_jobs_are_repeated(fault: NodeFault, repair: Option<Fault>) {
-    let run_seed = |seed| run_with_fault(seed, fault, repair).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+fn assert_jobs_are_repeated(faults: &[NodeFault]) {
+    let run_seed = |seed| run_with_faults(seed, faults).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
     let repeated_count: u64 = (0..5).map(|seed| run_seed(seed).statistics.repeated_job_count).sum();
-    assert!(repeated_count > 0, "{fault:?} has hit no job");
+    assert!(repeated_count > 0, "{faults:?} have hit no job");
 }
 
 #[test]
@@ -55,34 +57,37 @@ fn healthy_workers_flush_and_merge() {
 #[test]
 fn the_jobs_of_a_killed_worker_are_repeated() {
     for closes_sockets in [true, false] {
-        assert_jobs_are_repeated(NodeFault::Kill { downtime: SECOND * 3 / 2, closes_sockets }, None);
+        assert_jobs_are_repeated(&[NodeFault::Kill { downtime: SECOND * 3 / 2, closes_sockets }]);
     }
 }
 
 #[test]
 fn the_jobs_of_a_paused_worker_are_repeated() {
-    assert_jobs_are_repeated(NodeFault::Pause(SECOND * 3 / 2), None);
+    assert_jobs_are_repeated(&[NodeFault::Pause(SECOND * 3 / 2)]);
 }
 
 #[test]
 fn the_jobs_of_a_worker_that_is_cut_off_are_repeated() {
     let partition = NodeFault::Partition { blocks_incoming: false, blocks_outgoing: true, includes_clients: false };
-    assert_jobs_are_repeated(partition, Some(Fault::HealNetwork));
-    assert_jobs_are_repeated(NodeFault::DisconnectStore, Some(Fault::ReconnectStore));
+    assert_jobs_are_repeated(&[partition]);
+    assert_jobs_are_repeated(&[NodeFault::DisconnectStore, NodeFault::FailForwarding]);
 }
 
-fn run_healthy_workers(seed: u64) -> CheckResult<RunReport> {
-    run_scenario(create_scenario(seed))
+/// A third of the archive's PUTs are slow, so jobs finish out of order and a checkpoint includes several.
+fn run_uneven_workers(seed: u64) -> CheckResult<RunReport> {
+    assert!(seed < 20, "the search for a planted bug ends after 20 seeds");
+    let fault = NodeFault::DelayRequests { kind: "PUT archive", delay: SECOND / 2, percentage: 33 };
+    run_scenario(Scenario { faults: vec![(SECOND, Fault::Node(Target::AllNodes, fault))], ..create_scenario(seed) })
 }
 
 #[test]
 fn a_job_that_drops_removals_is_caught() {
-    assert_caught(PlantedBug::FlushJobDropsRemovals, run_healthy_workers, Property::SnapshotRead);
+    assert_caught(PlantedBug::FlushJobDropsRemovals, run_uneven_workers, Property::SnapshotRead);
 }
 
 #[test]
 fn runs_in_the_wrong_order_are_caught() {
-    assert_caught(PlantedBug::StackFlushedRunsInReverse, run_healthy_workers, Property::SnapshotRead);
+    assert_caught(PlantedBug::StackFlushedRunsInReverse, run_uneven_workers, Property::SnapshotRead);
 }
 
 #[test]
@@ -92,17 +97,19 @@ fn a_checkpoint_with_a_gap_is_caught() {
 
 #[test]
 fn collecting_the_output_of_a_running_job_is_caught() {
-    assert_caught(PlantedBug::CollectFlushJobOutput, run_healthy_workers, Property::NoCrash);
+    assert_caught(PlantedBug::CollectFlushJobOutput, run_uneven_workers, Property::NoCrash);
 }
 
-/// For each follower in turn, its table PUTs take a minute. Returns for how many the checkpoints fall 12 s behind.
+/// For each follower in turn, its table PUTs take a minute, and no peer repeats them. Returns for how many the checkpoints fall 12 s behind.
 fn count_followers_that_stall_checkpoints() -> usize {
     let stalls_checkpoints = |follower_index: &usize| {
         let mut simulation = Simulation::new(create_scenario(0));
         simulation.run_for(3 * SECOND).unwrap();
         let node_index = simulation.list_nodes(NodeRole::Follower)[*follower_index];
         let fault = NodeFault::DelayRequests { kind: "PUT tables", delay: 60 * SECOND, percentage: 100 };
-        simulation.inject_fault(Fault::Node(Target::Node(node_index), fault));
+        for fault in [fault, NodeFault::FailForwarding] {
+            simulation.inject_fault(Fault::Node(Target::Node(node_index), fault));
+        }
         simulation.run_for(3 * SECOND).unwrap();
         let position = simulation.get_oracle().get_position();
         simulation.run_for(12 * SECOND).unwrap();
@@ -118,10 +125,4 @@ fn a_slow_worker_does_not_stall_checkpoints() {
     let stalling_count = count_followers_that_stall_checkpoints();
     set_planted_bug(None);
     assert!(stalling_count > 1, "no worker's fault has hit a job");
-}
-
-/// A third of the archive's PUTs are slow, so jobs finish out of order.
-fn run_uneven_workers(seed: u64) -> CheckResult<RunReport> {
-    let fault = NodeFault::DelayRequests { kind: "PUT archive", delay: SECOND / 2, percentage: 33 };
-    run_scenario(Scenario { faults: vec![(SECOND, Fault::Node(Target::AllNodes, fault))], ..create_scenario(seed) })
 }
