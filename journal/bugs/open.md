@@ -4,17 +4,11 @@
 
 | Script | Cause | Next step |
 |---|---|---|
-| `core_fixes/failover_without_listings_stops_all_writes`, if the leader dies before it closes `direct-path` | Only a listing shows that the log lacks no confirmed insert | Inbox names that a successor can read with GETs; see `failover-without-listings-stops-all-writes.md` |
 | `slotdb-audit run --storage-profile slow`: 3 of 20 runs on a loaded machine stalled for 6.4 to 11.2 s beside a healthy node; the limit is 6 s | Start-up, the lease rule and takeovers add up, and a candidate whose fences mostly hang is kept | Replacing that candidate was tried and undone; see `faults-on-slow-store-stall-writes.md` |
-| `orders/leader_without_large_responses_is_kept` | Every probe has a small response | A probe of a stored table that does not decide readiness; see `stalled-large-responses-keep-leader.md` |
-| `duties/history_reads_stay_on_impaired_node` | Nothing watches the reads of history | See `node-without-history-reads-keeps-clients.md` |
-| `duties/compaction_timeout_never_resets` | A new checkpointer reports no success | See `compaction-timeout-stays-doubled.md` |
 | `replicas/restore_by_time_omits_earlier_release_insert` | An insert of 0.3.0 has no time until it is logged | None is possible in `restore`; see `restore-by-time-omits-earlier-release-insert.md` |
-| Steps of reclamation by age restart at a rewritten low key (by the code; no test) | See `rewritten-low-key-stalls-purge.md` | Start at the table that has been due longest |
 | A pause that a hypervisor hides | No clock of the guest shows it | None is known; see `../clock-record.md` |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
 
-Probes prolong [the queue of a store with 150 requests a second](store-with-low-request-rate-stops-commits.md). That has no test, and is among the README's limits.
 
 These tests can fail: [`.ci/upgrade`](starved-upgrade-refuses-old-clients.md), [`.ci/stores`](azurite-accepts-no-connections.md) and the audits on a machine without free CPU time.
 These simulation tests [fail on other seeds](../failover-limits.md): `overlapping_faults_stall...` (3 of 2,300), `slow_leader_is_replaced_among_sporadic_delays` (1 of 560),
