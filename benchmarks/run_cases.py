@@ -164,6 +164,7 @@ MIN_DURATIONS_S: dict[str, int] = {
 POLICIES: dict[str, str] = {
     "": "",
     "serial": "--window 1",
+    "no-segments": "--segments none",
     **{f"interval-{interval_ms}": f"--slot-interval-ms {interval_ms}" for interval_ms in (2, 4.15, 10, 20)},
 }
 # Field name -> keys of the JSON report.
