@@ -12,6 +12,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Zonal commits](zonal-commits.md)
 - [Reaching, collecting and simulating zonal buckets](zonal-deployment.md)
 - [Segments: the rules and their model](segments.md)
+- [The segment writer: which values leave the log, and what that gains](segment-writer.md)
 - [Region mirror: the rules, checked on the real log](region-mirror.md)
 
 ## Leadership and failover

@@ -1,6 +1,6 @@
 # Segments: the rules and their model
 
-Segments are not built. This entry records their safety rules as `dev/slotdb-sim/tests/sim/segment_model.rs` checks them.
+This entry records the safety rules of segments as `dev/slotdb-sim/tests/sim/segment_model.rs` checks them.
 
 ## Problem
 

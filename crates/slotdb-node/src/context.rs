@@ -10,7 +10,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use slotdb_cluster::OlderFormat;
 use slotdb_format::ids::{ConnectionId, DatabaseId};
-use slotdb_format::wire::{FlowStatus, NodeStatistics, NodeStatus};
+use slotdb_format::wire::{FlowStatus, NodeStatistics, NodeStatus, SegmentStatistics};
 use slotdb_store::CheckpointService;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -53,6 +53,8 @@ pub struct Context {
     /// See `Node::get_takeover_request_count`. It is 0 on a leader, and on a node that is no standby.
     pub takeover_request_count: AtomicUsize,
     pub log_position: AtomicU64,
+    /// See `Node::get_unflushed_bytes`.
+    pub unflushed_bytes: AtomicUsize,
     /// See `Node::get_older_format`.
     pub older_format: Mutex<Option<OlderFormat>>,
     pub has_rebuilding_index: AtomicBool,
@@ -98,6 +100,7 @@ impl Context {
             is_potential_standby: AtomicBool::new(true),
             takeover_request_count: AtomicUsize::new(0),
             log_position: AtomicU64::new(0),
+            unflushed_bytes: AtomicUsize::new(0),
             has_rebuilding_index: AtomicBool::new(true),
             older_format: Mutex::default(),
             flow_status: Mutex::default(),
@@ -151,7 +154,12 @@ impl Context {
         let report = self.statistics.create_report(self.options.bucket.get_request_counts(), access, writer_hashes);
         let write_durations = convert_histogram(&self.clients.write_durations);
         let jobs = self.jobs.get().map(|jobs| jobs.counters.get_statistics()).unwrap_or_default();
-        NodeStatistics { flow: *self.flow_status.lock(), write_durations, jobs, ..report }
+        let service = self.checkpoint_service.get().and_then(Weak::upgrade);
+        let segments = SegmentStatistics {
+            unflushed_bytes: self.unflushed_bytes.load(Relaxed) as u64,
+            cached_bytes: service.map_or(0, |service| service.get_segment_fetcher().get_cached_bytes()),
+        };
+        NodeStatistics { flow: *self.flow_status.lock(), write_durations, jobs, segments, ..report }
     }
 
     /// Adds what the state machine cannot see: the database id, checkpoint requests, local reads and early refusals.

@@ -191,6 +191,11 @@ impl Node {
         slotdb_log::get_takeover_request_count(cursor.window, next_slot.0.saturating_sub(cursor.resume_slot.0))
     }
 
+    /// The size of the values in segments that wait for a checkpoint.
+    pub fn get_unflushed_bytes(&self) -> usize {
+        self.replica.get_unflushed_bytes()
+    }
+
     /// The end of the log that this node has applied.
     pub fn get_log_head(&self) -> LogHead {
         self.replica.get_cursor().head

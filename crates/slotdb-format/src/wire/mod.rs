@@ -32,7 +32,7 @@ pub use page::{EncodedResponse, decode_client_response};
 pub use separated::{IndexKey, SeparatedSubmission, SeparatedValue, SeparatedValues};
 pub use statistics::{
     AccessCounts, ClientActivity, ClientUsage, DurationHistogram, JobStatistics, MAX_REPORTED_WRITERS, NodeStatistics,
-    RecentActivity, StoreOperationStatistics, StoredSizes, WatchStatistics, WriteStages,
+    RecentActivity, SegmentStatistics, StoreOperationStatistics, StoredSizes, WatchStatistics, WriteStages,
 };
 pub use submission::{EncodedSubmission, SubmissionGroup, get_timeout_ms};
 

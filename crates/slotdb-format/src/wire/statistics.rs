@@ -41,6 +41,15 @@ pub struct NodeStatistics {
     pub recent: RecentActivity,
     pub watches: WatchStatistics,
     pub jobs: JobStatistics,
+    pub segments: SegmentStatistics,
+}
+
+/// See `docs/design/segments.md`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentStatistics {
+    /// The values in the segments of all nodes that wait for a checkpoint.
+    pub unflushed_bytes: u64,
+    pub cached_bytes: u64,
 }
 
 /// Flush and merge jobs. See `docs/design/jobs.md`.

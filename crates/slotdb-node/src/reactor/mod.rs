@@ -72,6 +72,7 @@ impl Reactor {
             let request_count = if is_standby { self.node.get_takeover_request_count() } else { 0 };
             self.context.takeover_request_count.store(request_count, Ordering::Relaxed);
             self.context.log_position.store(self.node.get_log_head().position.0, Ordering::Relaxed);
+            self.context.unflushed_bytes.store(self.node.get_unflushed_bytes(), Ordering::Relaxed);
             self.handle_role_change();
             self.context.statistics.node_thread_busy.add_duration(woken_at.elapsed());
         }

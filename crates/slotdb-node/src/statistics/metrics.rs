@@ -116,6 +116,12 @@ pub fn create_metrics(
     let oldest_age = report.oldest_store_request_age.as_secs_f64();
     for (name, help, value) in [
         ("checkpoint_size_bytes", "The table objects of the newest checkpoint", report.sizes.total_bytes as f64),
+        (
+            "segment_unflushed_bytes",
+            "Values in segments that wait for a checkpoint",
+            report.segments.unflushed_bytes as f64,
+        ),
+        ("segment_cache_bytes", "Segments in this node's memory", report.segments.cached_bytes as f64),
         ("running_jobs", "Flushes and merges that run on this node", report.jobs.running_count as f64),
         ("hottest_key_rejection_ratio", "The share of recent writes that one key rejected", key_share),
         ("costliest_client_ratio", "The share of the recent cost that one connection had", client_share),

@@ -81,6 +81,12 @@ async fn assert_restored_round(emulator: &Emulator, source: &str, point: Option<
 async fn writer_reads_its_values_from_memory() {
     let emulator = start_emulator();
     let (_node, database, _) = start_database(&emulator, NO_CHECKPOINT_AGE).await;
+    let value_bytes: usize = (0..ROW_COUNT).map(|key| create_value(key, 0).as_bytes().len()).sum();
+    wait_until("the statistics count both rounds", async || {
+        let segments = database.get_statistics(Vec::new()).await.unwrap().segments;
+        segments.unflushed_bytes == 2 * value_bytes as u64 && segments.cached_bytes > 0
+    })
+    .await;
     let client = open_client(&emulator, "db");
     client.delete_objects(list_segments(&client).await).await.unwrap();
     assert_round(&database, 1).await;

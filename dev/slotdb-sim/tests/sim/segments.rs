@@ -4,20 +4,25 @@ use std::time::Duration;
 
 use slotdb_client::Request;
 use slotdb_cluster::SegmentPolicy;
-use slotdb_format::model::{Operation, Route};
+use slotdb_format::model::{Consistency, KeyRange, Operation, Route};
 use slotdb_format::planted_bugs::PlantedBug;
 use slotdb_format::segment::SEGMENT_DIRECTORY;
 use slotdb_format::wire::NodeRole;
-use slotdb_sim::oracle::{CheckResult, Property};
+use slotdb_sim::oracle::{CheckResult, Property, Statistics};
 use slotdb_sim::process::{ClientSettings, CommandKind, Interruption, Trigger};
 use slotdb_sim::simulation::{Fault, NodeFault, RunReport, Scenario, Simulation, Target, run_scenario};
-use slotdb_sim::workload::{Workload, create_order, create_padded_seat, create_schema};
+use slotdb_sim::workload::{
+    ORDERS, Workload, create_order, create_padded_seat, create_read, create_scan, create_schema,
+};
 
 use crate::planted_bugs::assert_caught;
 
 /// Three nodes with the tables, of which the result has the leader's index.
 fn start_cluster(seed: u64, policy: SegmentPolicy) -> CheckResult<(Simulation, usize)> {
-    let mut scenario = Scenario::new_healthy(seed, 3);
+    start_scenario(Scenario::new_healthy(seed, 3), policy)
+}
+
+fn start_scenario(mut scenario: Scenario, policy: SegmentPolicy) -> CheckResult<(Simulation, usize)> {
     for node in &mut scenario.nodes {
         (node.tuning.segment_policy, node.tuning.layer_age) = (Some(policy), Duration::from_millis(500));
     }
@@ -107,6 +112,40 @@ fn node_that_cannot_write_segments_sends_its_values_inline() -> CheckResult {
     simulation.run_scripts(0..3, |node_index| vec![create_order(node_index as i64, 0, Route::Log)])?;
     let statistics = simulation.get_statistics();
     assert_eq!((statistics.committed_count - committed_count, statistics.segment_count), (3, 0));
+    simulation.run_to_end().map(drop)
+}
+
+#[test]
+fn fresh_value_is_read_from_its_writer() -> CheckResult {
+    let (mut simulation, _) = start_cluster(0, SegmentPolicy::EVERY_VALUE)?;
+    for kind in ["GET segments", "PUT tables"] {
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests(kind)));
+    }
+    simulation.run_scripts(0..3, |node_index| vec![create_order(node_index as i64, 0, Route::Log)])?;
+    let read_count = simulation.get_statistics().read_count;
+    let scan = create_read(create_scan(ORDERS, None, KeyRange::all()), Consistency::Strong);
+    simulation.run_scripts(0..3, |_| vec![scan.clone()])?;
+    let statistics = simulation.get_statistics();
+    assert_eq!((statistics.reference_count, statistics.read_count - read_count), (3, 3));
+    simulation.run_to_end().map(drop)
+}
+
+#[test]
+fn writes_wait_while_too_many_values_lack_a_checkpoint_and_inline_ones_pass_them() -> CheckResult {
+    let mut scenario = Scenario::new_healthy(0, 3);
+    scenario.nodes.iter_mut().for_each(|node| node.tuning.max_memory_state_bytes = 5_000_000);
+    let (mut simulation, _) =
+        start_scenario(scenario, SegmentPolicy { inline_bytes_per_second: 0, ..Default::default() })?;
+    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("PUT tables")));
+    simulation.add_client(ClientSettings::new_pinned(0), Workload::new_scripted(vec![create_padded_seat(900_000); 10]));
+    simulation.run_for(Duration::from_secs(3))?;
+    let Statistics { reference_count, committed_count, .. } = simulation.get_statistics();
+    assert_eq!(reference_count, 6, "the sixth passes the limit of 5 MB");
+    simulation.run_scripts(0..1, |_| vec![create_order(1, 0, Route::Log)])?;
+    assert_eq!(simulation.get_statistics().committed_count, committed_count + 1);
+    simulation.inject_fault(Fault::ReconnectStore);
+    simulation.run_for(Duration::from_secs(20))?;
+    assert_eq!(simulation.get_statistics().reference_count, 10);
     simulation.run_to_end().map(drop)
 }
 

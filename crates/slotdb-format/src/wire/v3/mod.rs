@@ -9,7 +9,7 @@
 //! | `CreatePinnedIndex` | A position in the table's name |
 //! | `CreditLimits` | The limit of bulk writes, for all |
 //! | `PurgeCheck` | A listing of no conflicts |
-//! | The `selection` of a scan, the `fields` of a watch, the `code` of a denial, the `cluster_version` of a status, the `watches` and `jobs` of the statistics, schemas, included fields | Absent |
+//! | The `selection` of a scan, the `fields` of a watch, the `code` of a denial, the `cluster_version` of a status, the `watches`, `jobs` and `segments` of the statistics, schemas, included fields | Absent |
 //! | `WrittenHeads`, `IsCommitted`, `SplitKeys`, `WatchNodes`, `CloseWatch`, `SetApplicationName` | Absent |
 //! | `OpenWatch` | A `Read`, whose only response ends it |
 //! | `WatchProgress` | A get of no keys |
@@ -23,7 +23,7 @@ use bytes::BytesMut;
 
 use super::{
     ClientRequest, ClientResponse, Denial, DenialCode, EncodedSubmission, JobStatistics, Refusal, RequestError,
-    RequestFrame, WatchStatistics, decode_client_response, decode_request_frame,
+    RequestFrame, SegmentStatistics, WatchStatistics, decode_client_response, decode_request_frame,
 };
 use crate::cluster_version::ClusterVersion;
 use crate::codec::{DecodeError, append_value, decode_value, encode_value, get_encoded_size, take_value};
@@ -119,9 +119,10 @@ impl NodeAdapter {
             ClientResponse::Status { status, .. } => {
                 Some(remove_suffix(encode_value(response), &status.cluster_version))
             }
-            ClientResponse::Statistics { statistics, .. } => {
-                Some(remove_suffix(encode_value(response), &(&statistics.watches, statistics.jobs)))
-            }
+            ClientResponse::Statistics { statistics, .. } => Some(remove_suffix(
+                encode_value(response),
+                &(&statistics.watches, statistics.jobs, statistics.segments),
+            )),
             ClientResponse::SubmitFailed { error, .. } | ClientResponse::Read { result: Err(error), .. } => {
                 let RequestError::Refused(Refusal::PermissionDenied(denial)) = error else { return None };
                 let message = match DENIAL_MESSAGES.iter().find(|(code, _)| *code == denial.code) {
@@ -233,7 +234,10 @@ impl ClientAdapter {
                 return decode_value(&append_value(&ClusterVersion::V4.to_number(), body.to_vec()));
             }
             (STATISTICS_RESPONSE_TAG, _) => {
-                return decode_value(&append_value(&<(WatchStatistics, JobStatistics)>::default(), body.to_vec()));
+                return decode_value(&append_value(
+                    &<(WatchStatistics, JobStatistics, SegmentStatistics)>::default(),
+                    body.to_vec(),
+                ));
             }
             (SUBMIT_FAILED_TAG, fields) => take_value::<IntentId>(fields)?.1,
             (READ_RESPONSE_TAG, fields)

@@ -157,6 +157,7 @@ fn watch_and_statistics_lose_only_their_new_fields() {
     let mut statistics = Box::new(crate::wire::NodeStatistics { downloaded_bytes: 7, ..Default::default() });
     let expected = ClientResponse::Statistics { request_id, statistics: statistics.clone() };
     (statistics.watches.open_count, statistics.jobs.merge_count) = (300, 400);
+    statistics.segments.cached_bytes = 500;
     let body = node.encode_response(&ClientResponse::Statistics { request_id, statistics }).unwrap();
     assert_eq!(client.decode_response(&body).unwrap(), expected);
 }
