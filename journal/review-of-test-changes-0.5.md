@@ -54,3 +54,12 @@ Another model ran the scripts of earlier bugs on real processes. It read each su
 | `membership/cold_cache_overstates_delayed_requests` | It passes because its pattern matches no message | `status` reported 77 reads/s, and the clients measured 80 slow reads/s beside their cache hits | `cold_cache_is_described_by_the_misses_of_its_node_and_not_by_hits`. As strict for the cause: nine times the requests give the same message |
 | `limits/store_clock_at_creation_shifts_history` | It fills a database of format 2 through the new client, which that release does not serve | Filled by that release's command, the time is refused, also after a stay on 0.4.0 | No test had a corrected clock and a restart on real processes, so `time_argument_is_refused_after_a_restart_with_right_clocks_while_log_time_still_lags` is new. `upgrade_keeps_a_difference_from_real_time_and_refuses_its_times` has the old data |
 | `user/upgrade_status_never_succeeds` | It only runs a node of format 2 beside a new one, which stays unready and logs the upgrade step | It passes beside 0.4.0 | None for that mixture. `benchmarks/rolling-upgrade` has the case of 0.4.0 |
+
+## Routes and jobs
+
+Another reader, a model, read these changes.
+
+| Change | Verdict |
+|---|---|
+| `443680c6`: "is replaced" became "the write commits" | As strict in most tests: with the peers disabled, they fail. It had three gaps. Two tests of slow GETs of tables passed without peers, nothing asserted that the inbox drains when the leader's deletes fail, and the case in which no node can list had lost its test |
+| `0e8bf19f`: the job tests also fail a worker's forwarding | As strict, by reading. The assertions are unchanged, and each still requires that a job was hit. The planted bugs now have a workload with slow PUTs, and must show within 20 seeds |
