@@ -16,7 +16,8 @@ pub use drops::BASKETS;
 pub use large_values::{create_padded_seat, has_padding};
 use operations::{create_booking, create_transfer, draw_operation};
 pub use operations::{
-    create_mutation, create_order, create_read, create_scan, create_transaction, create_value, create_write,
+    create_mutation, create_order, create_read, create_scan, create_transaction, create_value, create_watch,
+    create_write,
 };
 use schema::{ACCOUNT_COUNT, INITIAL_BALANCE, ROOM_CAPACITY};
 pub use schema::{ORDERS, SEATS, create_live_indexes, create_schema, list_full_scans};

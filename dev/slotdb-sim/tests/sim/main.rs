@@ -27,6 +27,7 @@ mod partial_access;
 mod planted_bugs;
 #[cfg(debug_assertions)]
 mod planted_progress_bugs;
+mod references;
 mod request_faults;
 mod retirement;
 mod scenarios;
