@@ -13,6 +13,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Reaching, collecting and simulating zonal buckets](zonal-deployment.md)
 - [Segments: the rules and their model](segments.md)
 - [The segment writer: which values leave the log, and what that gains](segment-writer.md)
+- [References in entries, layers and reads](references.md)
 - [Region mirror: the rules, checked on the real log](region-mirror.md)
 
 ## Leadership and failover
@@ -60,6 +61,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Write throughput](sequencer-throughput.md)
 - [Stored verdicts](stored-verdicts.md)
 - [Evaluation on workers](worker-evaluation.md)
+- [Why the sequencer evaluated orders with an idempotency key itself](entry-validity.md)
 - [Deleting writer records, and a bounded abort list](writer-retirement.md)
 - [The node's driver](driver.md)
 

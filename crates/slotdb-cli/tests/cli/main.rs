@@ -29,6 +29,7 @@ mod mirror;
 mod process;
 mod providers;
 mod recovery;
+mod references;
 mod restore_table;
 mod revocation;
 mod round_trip;

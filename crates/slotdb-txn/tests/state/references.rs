@@ -3,9 +3,10 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::executor::block_on;
-use slotdb_format::ids::Sequence;
+use slotdb_format::ids::{EpochId, NodeId, Sequence};
+use slotdb_format::log::SealedBatch;
 use slotdb_format::model::*;
-use slotdb_format::segment::SEGMENT_LIFETIME_MS;
+use slotdb_format::segment::{SEGMENT_LIFETIME_MS, SegmentName};
 use slotdb_format::wire::{EncodedSubmission, Refusal, RequestError};
 use slotdb_txn::{IntentStatus, LoadedRecords};
 
@@ -246,4 +247,34 @@ fn the_tests_detect_planted_bugs() {
         set_planted_bug(Some(bug));
         assert!(std::panic::catch_unwind(run_test).is_err(), "{bug:?} was not detected");
     }
+}
+
+/// The compressed size of a batch, for each of its 500 orders of 2,400 bytes under random keys of 16 bytes.
+fn measure_logged_bytes(index_count: usize) -> usize {
+    let mut database = TestDatabase::new();
+    ["a", "b", "c"][..index_count]
+        .iter()
+        .for_each(|path| _ = database.commit(create_index("seats", path, *path == "b")));
+    let encode_order = |number: u64| {
+        let hash = xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes());
+        let (a, b, c) = (hash as u16, (hash >> 16) as u32, number % 10);
+        let text = format!(r#"{{"a":{a},"b":{b},"c":{c},"note":"{}"}}"#, "x".repeat(2400));
+        let insert = create_insert("seats", hash.to_le_bytes().to_vec(), &text);
+        let intent = create_intent((number % 10).into(), 1000 + number, number, Operation::Insert(insert));
+        EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent })
+    };
+    let orders = Vec::from_iter((0..500).map(encode_order));
+    let segment = slotdb_txn::build_segment(database.state.get_catalog(), &orders, 256);
+    let name = SegmentName::new(database.time, NodeId(u128::MAX / 7), 1);
+    segment.submissions.iter().flatten().for_each(|order| database.sequence_forwarded(&order.to_encoded(name)));
+    let (time, entries) = database.sequencer.take_batch().unwrap();
+    assert_eq!(entries.iter_references().count(), orders.len());
+    let epoch_id = EpochId { claim_slot: Default::default(), node_id: NodeId(1) };
+    SealedBatch::seal(epoch_id, Default::default(), time, entries).encoded.payload.len() / orders.len()
+}
+
+#[test]
+fn a_separated_order_logs_few_bytes() {
+    let sizes = [0, 3].map(measure_logged_bytes);
+    assert!(sizes[0] <= 45 && sizes[1] <= 115, "{sizes:?}");
 }
