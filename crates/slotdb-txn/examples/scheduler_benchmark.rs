@@ -3,6 +3,9 @@
 //! As on a leader, workers prepare and compress, and another thread applies, so the scheduler finds little in
 //! its cache. A batch has 6 ms of a million writes a second, and commits 12 batches later. Holds compete for
 //! the seats of a few venues as those of `slotdb bench onsale` do, so most rejections are due to an uncommitted hold.
+//!
+//! The arguments are the percentage of holds, and `national`: every write then has an idempotency key, and an order
+//! has two indexes and its value in a segment.
 #![allow(clippy::disallowed_methods, reason = "a benchmark reads the clock and starts threads")]
 
 use std::collections::VecDeque;
@@ -11,13 +14,14 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use slotdb_format::ids::{IntentId, Sequence, WriterId};
+use slotdb_format::ids::{IntentId, NodeId, Sequence, WriterId};
 use slotdb_format::log::{Batch, LogCursor, LogHead};
 use slotdb_format::model::*;
+use slotdb_format::segment::SegmentName;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
 use slotdb_txn::scheduler::*;
-use slotdb_txn::{Checkpoint, KeyProbe, LoadedRecords, Sequencer, State};
+use slotdb_txn::{Catalog, Checkpoint, KeyProbe, LoadedRecords, Sequencer, State, build_segment};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 #[global_allocator]
@@ -38,17 +42,21 @@ const SEATS_RELEASED_PER_HOLD: f64 = 4.0;
 fn main() {
     let selected_percent =
         std::env::args().nth(1).map(|text| text.parse().expect("the argument is a percentage of holds"));
+    let is_national = std::env::args().nth(2).is_some_and(|text| text == "national");
     for hold_percent in selected_percent.map_or(vec![0, 13, 100], |percent| vec![percent]) {
         let to_write_ns = |time: Duration| time.as_nanos() / u128::from(WRITE_COUNT);
-        let mut times_ns = [(); 3].map(|()| measure_scheduler(hold_percent).map(to_write_ns));
+        let mut times_ns = [(); 3].map(|()| measure_scheduler(hold_percent, is_national).map(to_write_ns));
         times_ns.sort_unstable();
         println!("{hold_percent}% holds: {times_ns:?} ns a write of the scheduler and of the workers");
     }
 }
 
 /// Returns the times for which the scheduler's thread and all workers were busy.
-fn measure_scheduler(hold_percent: u64) -> [Duration; 2] {
-    let groups = (0..WRITE_COUNT / WRITES_PER_GROUP).map(|number| create_group(number, hold_percent)).collect();
+fn measure_scheduler(hold_percent: u64, is_national: bool) -> [Duration; 2] {
+    let state = create_state(is_national);
+    let catalog = is_national.then(|| &**state.get_catalog());
+    let groups =
+        (0..WRITE_COUNT / WRITES_PER_GROUP).map(|number| create_group(number, hold_percent, catalog)).collect();
     let ((input_sender, inputs), (report_sender, reports)) = (mpsc::channel(), mpsc::channel());
     let (job_sender, jobs) = mpsc::channel::<Job>();
     let (jobs, worker_time) = (Mutex::new(jobs), &Mutex::new(Duration::ZERO));
@@ -68,7 +76,7 @@ fn measure_scheduler(hold_percent: u64) -> [Duration; 2] {
                 }
             });
         }
-        scope.spawn(move || run_node(groups, &input_sender, &reports));
+        scope.spawn(move || run_node(state, groups, &input_sender, &reports));
         run_scheduler(&inputs, job_sender, &report_sender)
     });
     [scheduler_time, *worker_time.lock()]
@@ -99,12 +107,12 @@ fn run_scheduler(inputs: &Receiver<Option<SchedulerInput>>, jobs: Sender<Job>, r
 }
 
 fn run_node(
+    mut state: State,
     mut groups: VecDeque<SubmissionGroup>,
     inputs: &Sender<Option<SchedulerInput>>,
     reports: &Receiver<Report>,
 ) {
     let send_commands = |commands| _ = inputs.send(Some(SchedulerInput::Commands(commands)));
-    let mut state = create_state();
     let start = Command::Start { sequencer: Box::new(Sequencer::new(&state)), inherited: Vec::new() };
     send_commands(vec![start, Command::FinishSearch { started_at: Instant::NEVER, has_damaged_object: false }]);
     let (mut uncommitted, mut submitted_count, mut sequenced_count) = (VecDeque::new(), 0, 0);
@@ -147,11 +155,18 @@ fn run_node(
     _ = inputs.send(None);
 }
 
-fn create_state() -> State {
-    let mut state = State::new(Checkpoint::empty());
+fn create_state(is_national: bool) -> State {
+    let mut state = State::new(Checkpoint::empty_at_latest_version());
     let mut sequencer = Sequencer::new(&state);
-    for (sequence, name) in (0..).zip(["orders", "seats"]) {
-        let operation = Operation::CreateTable { name: name.into(), options: TableOptions { direct: false } };
+    let tables =
+        ["orders", "seats"].map(|name| Operation::CreateTable { name: name.into(), options: TableOptions::default() });
+    let indexes = [("customer", false), ("code", true)].map(|(path, is_unique)| Operation::CreateIndex {
+        table: "orders".into(),
+        name: path.into(),
+        paths: vec![path.to_owned()],
+        is_unique,
+    });
+    for (sequence, operation) in (0..).zip(tables.into_iter().chain(indexes.into_iter().filter(|_| is_national))) {
         let submission = create_submission(WRITER_COUNT, sequence, operation);
         let result =
             sequencer.sequence_submission(&submission, KeyProbe::default(), &LoadedRecords::default(), Timestamp(1));
@@ -162,16 +177,39 @@ fn create_state() -> State {
     state
 }
 
-fn create_group(group_number: u64, hold_percent: u64) -> SubmissionGroup {
+/// `catalog` is that of a national run.
+fn create_group(group_number: u64, hold_percent: u64, catalog: Option<&Catalog>) -> SubmissionGroup {
     let encode_write = |index: u64| {
         let number = group_number * WRITES_PER_GROUP + index;
         let (hash, hold_count) = (xxh3_64(&number.to_le_bytes()), number * hold_percent / 100);
-        let operation =
-            if hash % 100 < hold_percent { create_hold(hash / 100, hold_count) } else { create_order(hash) };
+        let mut operation = match catalog {
+            _ if hash % 100 < hold_percent => create_hold(hash / 100, hold_count),
+            Some(_) => create_json_order(hash),
+            None => create_order(hash),
+        };
+        if let (Operation::Transaction(transaction), Some(_)) = (&mut operation, catalog) {
+            transaction.idempotency_key = Some(format!("seats-{hash:x}"));
+        }
         let sequence = group_number / WRITER_COUNT * WRITES_PER_GROUP + index;
         EncodedSubmission::from(&create_submission(group_number % WRITER_COUNT, sequence, operation))
     };
-    (0..WRITES_PER_GROUP).map(encode_write).collect()
+    let submissions = Vec::from_iter((0..WRITES_PER_GROUP).map(encode_write));
+    let Some(catalog) = catalog else { return submissions.into() };
+    // No run lasts until this name expires.
+    let name = SegmentName::new(Timestamp(1 << 40), NodeId(1), group_number);
+    let separated = build_segment(catalog, &submissions, 256).submissions;
+    submissions
+        .into_iter()
+        .zip(separated)
+        .map(|(inline, other)| other.map_or(inline, |other| other.to_encoded(name)))
+        .collect()
+}
+
+fn create_json_order(hash: u64) -> Operation {
+    let text = format!(r#"{{"customer":{},"code":"{hash:x}","note":"{:300}"}}"#, hash as u32, "");
+    let kind = MutationKind::Create { value: Value::Json(text.into()), ttl_ms: None };
+    let mutations = vec![Mutation { table: "orders".into(), key: hash.cast_signed().into(), kind }];
+    Operation::Transaction(Transaction { mutations, ..Transaction::default() })
 }
 
 fn create_submission(writer: u64, sequence: u64, operation: Operation) -> Submission {
