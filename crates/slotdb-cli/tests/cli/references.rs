@@ -15,7 +15,7 @@ fn assert_fixture_rows(store: &Store, url: &str) {
     let (node, expected) =
         (store.start_node(url, "100"), [json!({"code": "a", "note": "x".repeat(20_000)}), json!({"code": "b"})]);
     assert_eq!(scan_values(&node, &["orders", "--index", "code"]), json!(expected));
-    assert_eq!(node.run_client(&["put", "orders", "3", r#"{"code":"b"}"#]).exit_code, Some(1));
+    assert_eq!(node.run_client(&["put", "orders", "3", r#"{"code":"b"}"#]).exit_code, Some(3));
 }
 
 #[test]

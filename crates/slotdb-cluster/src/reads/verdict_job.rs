@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use slotdb_format::ids::{ConnectionId, IntentId};
-use slotdb_format::log::{Batch, LogHead, StoredVerdict};
+use slotdb_format::ids::{ConnectionId, IntentId, Position};
+use slotdb_format::log::{Batch, LogHead, StoredOutcome, StoredVerdict};
 use slotdb_format::model::{Consistency, Query, QueryResult, ReadRequest, ReadResponse, ReadTimeouts};
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
@@ -55,22 +55,27 @@ impl VerdictJob {
 
     /// After an error the driver closes the connection, and the client sends the intent again.
     /// `read_history` answers a read as for [`crate::Output::ReadHistory`], by the newest checkpoint in the bucket.
-    pub async fn execute<F>(self, read_history: impl FnOnce(ReadRequest) -> F) -> Result<ClientResponse, LoadError>
+    pub async fn execute<F>(self, read_history: impl Fn(ReadRequest) -> F) -> Result<ClientResponse, LoadError>
     where
         F: Future<Output = Result<ReadResponse, RequestError>>,
     {
-        let mut verdict = self.snapshot.complete_verdict(&self.verdict).await?;
+        let mut verdict = match (self.snapshot.complete_verdict(&self.verdict).await, &self.verdict.outcome) {
+            // The newest checkpoint has the values of a collected segment.
+            (Err(error), StoredOutcome::Rejected(rejection)) if self.snapshot.has_missing_segment() => {
+                let query = Query::Get { keys: vec![(rejection.table.clone(), rejection.key.clone())] };
+                let response = read_history(create_past_read(query, self.snapshot.get_position())).await;
+                let Ok(QueryResult::Rows(mut rows)) = response.map(|response| response.result) else {
+                    return Err(error);
+                };
+                self.verdict.to_verdict(rows.pop().flatten().filter(|row| row.version < self.verdict.position))
+            }
+            (result, _) => result?,
+        };
         if let Some(results) = self.repeat.and_then(|repeat| repeat.batch?.find_results(verdict.position)) {
             verdict.results = results;
         } else if self.verdict.outcome.has_results() || self.needs_history {
             let position = verdict.position;
-            let request = ReadRequest {
-                query: Query::Results { position, idempotency_key: None },
-                consistency: Consistency::AtPosition(position),
-                min_position: position,
-                unfolded: Vec::new(),
-                timeouts: ReadTimeouts::default(),
-            };
+            let request = create_past_read(Query::Results { position, idempotency_key: None }, position);
             match read_history(request).await.map(|response| response.result) {
                 Ok(QueryResult::Results(results)) => verdict.results = results,
                 Err(RequestError::Refused(Refusal::NotRetained { .. })) if !self.needs_history => {
@@ -80,5 +85,74 @@ impl VerdictJob {
             }
         }
         Ok(ClientResponse::from_verdict(self.intent_id, verdict))
+    }
+}
+
+fn create_past_read(query: Query, position: Position) -> ReadRequest {
+    let consistency = Consistency::AtPosition(position);
+    ReadRequest { query, consistency, min_position: position, unfolded: Vec::new(), timeouts: ReadTimeouts::default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use futures::FutureExt;
+    use slotdb_format::ids::{NodeId, Sequence, WriterId};
+    use slotdb_format::model::{Insert, Intent, Operation, Outcome, Row, Submission, TableOptions};
+    use slotdb_format::segment::SegmentName;
+    use slotdb_format::wire::EncodedSubmission;
+    use slotdb_lsm::segments::MemorySegments;
+    use slotdb_txn::{Checkpoint, Sequencer, State, build_segment};
+
+    use super::*;
+
+    const TIME: Timestamp = Timestamp(1);
+
+    /// The rejection at position 3 of an insert whose row, of position 2, is in a segment that does not exist.
+    fn create_job() -> VerdictJob {
+        let mut state = State::new(Checkpoint::empty_at_latest_version());
+        state.set_segment_reader(Arc::new(MemorySegments::default()));
+        let mut sequencer = Sequencer::new(&state);
+        let table = Operation::CreateTable { name: "t".into(), options: TableOptions::default() };
+        let inserts = [1, 2].map(|byte_count| Operation::Insert(Insert::new("t", 1, vec![7; byte_count])));
+        for (sequence, operation) in (0..).map(Sequence).zip([table].into_iter().chain(inserts)) {
+            let intent =
+                Intent { id: IntentId { writer_id: WriterId(1), sequence }, settled_below: sequence, operation };
+            let inline = EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent });
+            let separated = build_segment(state.get_catalog(), std::slice::from_ref(&inline), 1).submissions.remove(0);
+            let forwarded = separated.map_or(inline, |other| other.to_encoded(SegmentName::new(TIME, NodeId(1), 0)));
+            sequencer.sequence_forwarded(&forwarded, &Default::default(), TIME).unwrap();
+        }
+        let entries = sequencer.take_batch().unwrap().1;
+        let origin = entries.get_entry(2).get_origin().unwrap();
+        state.apply_batch(&Arc::new(Batch { first_position: Position(1), time: TIME, entries }));
+        VerdictJob {
+            connection_id: ConnectionId(0),
+            intent_id: origin.intent_id,
+            verdict: origin.to_stored_verdict(Position(3)),
+            snapshot: state.get_snapshot(),
+            needs_history: false,
+            repeat: None,
+            catalog: state.get_catalog().clone(),
+            head: LogHead::default(),
+            log_time: TIME,
+        }
+    }
+
+    #[test]
+    fn rejected_row_of_a_collected_segment_is_read_from_the_history() {
+        let row = Row { key: 1.into(), value: vec![7].into(), version: Position(2), expires_at: None };
+        let read_history = |request: ReadRequest| {
+            assert_eq!(request.consistency, Consistency::AtPosition(Position(3)));
+            let result = QueryResult::Rows(vec![Some(row.clone())]);
+            ready(Ok(ReadResponse { position: Position(3), time: TIME, result }))
+        };
+        let response = create_job().execute(read_history).now_or_never().unwrap();
+        let Ok(ClientResponse::Decided { verdict, .. }) = response else { panic!("unexpected response {response:?}") };
+        assert!(matches!(verdict.outcome, Outcome::Rejected(check) if check.row == Some(row)));
+
+        let result = create_job().execute(|_| ready(Err(Refusal::Overloaded.into()))).now_or_never().unwrap();
+        assert!(result.unwrap_err().0.contains("segments/00000000000000000001-"));
     }
 }

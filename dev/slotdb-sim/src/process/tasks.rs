@@ -160,6 +160,7 @@ impl Tasks {
     pub fn complete_verdict(&self, job: VerdictJob) {
         let history = self.history.clone();
         self.start_task(async move {
+            let history = &history;
             let read_history = |request| async move { history.execute_read(&request).await };
             TaskResult::Verdict(job.get_connection_id(), job.execute(read_history).await)
         });
