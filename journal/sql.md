@@ -85,3 +85,30 @@ parentheses. One run of each version, not alternated, so only large differences 
 
 The gains of the four kinds of pushdown were not measured apart. The search is bound by the nodes, which scan each row's JSON text where `jsonb` has offsets; that is an inference, not a profile.
 Not measured: a cold cache on a bucket with latency, and a report's effect on the on-sale. An index is chosen without statistics, so a wide index range will be slower than a scan.
+
+## Filtered scans
+
+A profile of the search showed the node parsing every row's members, about 1,000 ns a row on a busy machine. A row without a backslash can only pass if its text has the quoted name, followed by a value that passes.
+So one `memmem` on the stored entry now rules out most rows, for any comparison. Node CPU for a million rows, five timings each, on a machine with a load of about 60:
+
+| Scan | Before, ms | After, ms |
+|---|---|---|
+| Equality of a string | 806-1,059 | 99-183 |
+| Equality of a number, which is still parsed | 737-1,023 | 213-268 |
+| A first filter that passes every row | 859-1,237 | 886-1,164 |
+| Count: inlined accessors, and no reservation for each row | 90-115 | 71-81 |
+
+The two builds ran minutes apart, so the count's gain is within that noise. Only the first filter is searched for, and a row with any escape is parsed.
+
+The reports after this and [the allowlist](sql-allowlist.md), on 3 cores at a load of 30 to 90, with `slotdb-sql` at `opt-level` 2. Medians of five, alternating with PostgreSQL, whose time is in parentheses:
+
+| Report | PostgreSQL in `C.UTF-8` | In `C`, which the benchmark now uses | Target |
+|---|---|---|---|
+| Count | 0.13 (0.10) | 0.05 (0.05) | Half: missed |
+| Unindexed search | 0.20 (0.30) | 0.14 (0.20) | Half: 0.7 |
+| Indexed sum, without included fields | 0.14 (0.11) | 0.12 (0.09) | Twice: met |
+| Revenue by event and day | 2.72 (3.32) | 2.55 (3.45) | Half: 0.74 |
+| Join | 3.19 (16.83) | 5.81 (7.88) | Half: 0.74 |
+
+The last two had ratios of 0.57 and 0.54 before. The allowlist's row-by-row functions and fewer optimizer rules may be the cause; that was not profiled, and the join's own time varied by a factor of 1.8 between these runs.
+A count visits every row's entry. To halve PostgreSQL's time it would have to count whole blocks.

@@ -26,7 +26,8 @@ def main() -> None:
     with (
         tempfile.TemporaryDirectory() as directory,
         run_cluster(Path(directory)) as cluster,
-        run_postgres(*settings) as postgres,
+        # Its text comparisons are fastest in this locale.
+        run_postgres(*settings, locale="C") as postgres,
         run_sql_server(*cluster.flags) as connection_string,
         psycopg.connect(connection_string, autocommit=True) as slotdb,
     ):

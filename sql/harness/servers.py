@@ -97,7 +97,7 @@ def run_sql_server(*flags: str) -> Iterator[str]:
 
 
 @contextmanager
-def run_postgres(*settings: str) -> Iterator[Connection]:
+def run_postgres(*settings: str, locale: str = "C.UTF-8") -> Iterator[Connection]:
     """Starts Debian's PostgreSQL, with only a Unix socket."""
     programs = max(Path("/usr/lib/postgresql").glob("*/bin"))
     # PostgreSQL refuses to run as root.
@@ -106,7 +106,14 @@ def run_postgres(*settings: str) -> Iterator[Connection]:
         if user:
             shutil.chown(directory, user)
         options: dict[str, Any] = {"user": user, "cwd": directory, "stdout": subprocess.DEVNULL, "env": ENVIRONMENT}
-        initialization = ["--username=test", "--auth=trust", "--encoding=UTF8", "--locale=C.UTF-8", "--no-sync", "data"]
+        initialization = [
+            "--username=test",
+            "--auth=trust",
+            "--encoding=UTF8",
+            f"--locale={locale}",
+            "--no-sync",
+            "data",
+        ]
         subprocess.run([programs / "initdb", *initialization], check=True, **options)
         flags = [f"--{setting}" for setting in ("listen_addresses=", "fsync=off", "timezone=UTC", *settings)]
         command = [str(programs / "postgres"), "-D", "data", "-k", directory, *flags]
