@@ -27,3 +27,18 @@ whose assumed times then pass too. The shared cores overstate the skipped share,
 | The probe of a group covers idempotency keys and forwarded unique keys | Their cache misses overlap, and a second evaluation does not search the layers and filters for them |
 
 Patching the time into an encoded entry was not built, for the reason in the earlier entry.
+
+## Result
+
+One run before and one after, of `bench onsale --nodes 1 --rate 60000 --duration 10 --order-indexes 2 --order-idempotency-keys --idempotency-keys --workers 4`, on four cores of a busy machine.
+The later build also has segments and other changes, so only the shares belong to this entry. The changes were not timed one by one, and the probe's gain is not measured.
+
+| | Before | After |
+|---|---|---|
+| Workers' entries that were appended, by 100,000 submissions | 35-73% | 87-93% |
+| Evaluated again for the log time | 14-49% | Under 2% |
+| Skipped after a slow evaluation | 6-15% | 0-8% |
+| Answered a second; cores of the sequencer's thread | 48,240; 0.24 | 61,012; 0.13 |
+
+The capacity on an idle machine, the case `small-indexed-400000`, was not run. Profiles of the national preset are flat on the sequencer, its workers and the applying thread. Allocation is their largest item,
+at 10-15%, and was not reduced. `scheduler_benchmark 30 national` runs that mix without a cluster.
