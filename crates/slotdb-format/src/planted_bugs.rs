@@ -207,6 +207,8 @@ pub enum PlantedBug {
     AcceptTimeWhileAhead,
     /// A leader copies its batches to the mirror before they have committed.
     MirrorCopiesUncommitted,
+    /// A batch is copied with its references to the segments of the primary.
+    MirrorCopiesReferences,
     /// A copier continues after a promotion, and its epoch follows one of a later view.
     MirrorCopyIgnoresView,
     /// The witness is replaced without its `If-Match`.

@@ -1,12 +1,18 @@
 //! Committed batches in log order: from memory if they are there, and otherwise from the bucket.
+//!
+//! Invariant: a returned batch has its values, and no reference to a segment.
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use slotdb_checkpoint::StorageError;
+use slotdb_checkpoint::{SegmentFetcher, StorageError};
 use slotdb_format::ids::Position;
 use slotdb_format::log::{CommittedBatch, LogHead, SealedBatch};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::segment::SegmentError;
 use slotdb_history::{HistoryBucket, HistoryScanner, UncopiedBatches};
+use slotdb_lsm::segments::inline_batches;
+use slotdb_lsm::table::ReadPriority;
 
 /// Bounds the headers in a slot's envelope.
 const MAX_STEP_BATCHES: usize = 2048;
@@ -70,16 +76,48 @@ pub(crate) struct BatchSource<B> {
     /// The end of the returned batches. Only its position is exact.
     head: LogHead,
     scanner: Option<HistoryScanner<B>>,
+    segments: Arc<SegmentFetcher>,
+    /// The queued batches up to here may refer to collected segments, so they come from the history.
+    collected_position: Position,
 }
 
 impl<B: HistoryBucket> BatchSource<B> {
     pub fn new(bucket: B, queue: BatchQueue, start: LogHead) -> Self {
-        Self { bucket, queue, head: start, scanner: None }
+        let segments = SegmentFetcher::new(Arc::new(bucket.clone()), 0);
+        Self { bucket, queue, head: start, scanner: None, segments, collected_position: Position(0) }
     }
 
     /// Returns the next batches, of about `max_bytes` before compression, and whether more are known to follow.
     /// A call after an error continues the log.
     pub async fn read_step(&mut self, max_bytes: usize) -> Result<(Vec<SealedBatch>, bool), StorageError> {
+        let start = self.head;
+        let (batches, is_behind) = self.collect_batches(max_bytes).await?;
+        let error = match self.inline_values(batches).await {
+            Ok(batches) => return Ok((batches, is_behind)),
+            Err(error) => error,
+        };
+        let end = std::mem::replace(&mut self.head, start);
+        self.scanner = None;
+        if !matches!(error, SegmentError::Missing(_)) {
+            return Err(error.into());
+        }
+        self.collected_position = end.position;
+        Ok((Vec::new(), true))
+    }
+
+    async fn inline_values(&mut self, mut batches: Vec<SealedBatch>) -> Result<Vec<SealedBatch>, SegmentError> {
+        let has_references = |batch: &SealedBatch| {
+            batch.batch.entries.has_references() && !is_planted(PlantedBug::MirrorCopiesReferences)
+        };
+        let selected = Vec::from_iter(batches.iter().filter(|batch| has_references(batch)).map(CommittedBatch::from));
+        let inlined = inline_batches(&*self.segments, &selected, ReadPriority::Background).await?;
+        for (batch, inlined) in batches.iter_mut().filter(|batch| has_references(batch)).zip(inlined) {
+            *batch = seal_batch(&inlined);
+        }
+        Ok(batches)
+    }
+
+    async fn collect_batches(&mut self, max_bytes: usize) -> Result<(Vec<SealedBatch>, bool), StorageError> {
         let (mut batches, mut byte_count, end_position) = (Vec::new(), 0, self.queue.get_end_position());
         while self.head.position < end_position && byte_count < max_bytes && batches.len() < MAX_STEP_BATCHES {
             let batch = match self.read_batch().await {
@@ -89,16 +127,16 @@ impl<B: HistoryBucket> BatchSource<B> {
                 Ok(None) | Err(_) => return Ok((batches, false)),
             };
             self.head = batch.get_head();
-            byte_count += batch.encoded.header.uncompressed_bytes as usize;
+            byte_count += batch.encoded.header.uncompressed_bytes as usize + batch.batch.entries.get_referenced_bytes();
             batches.push(batch);
         }
         Ok((batches, self.head.position < end_position))
     }
 
     async fn read_batch(&mut self) -> Result<Option<SealedBatch>, StorageError> {
-        // The scanner replaces references to segments by their values.
-        let queued = self.queue.find_batch_after(self.head.position);
-        if let Some(batch) = queued.filter(|batch| !batch.batch.entries.has_references()) {
+        if self.head.position >= self.collected_position
+            && let Some(batch) = self.queue.find_batch_after(self.head.position)
+        {
             self.scanner = None;
             return Ok(Some(batch));
         }
@@ -108,8 +146,12 @@ impl<B: HistoryBucket> BatchSource<B> {
         };
         let committed = scanner.read_batch().await?;
         self.scanner = Some(scanner);
-        Ok(committed.map(|CommittedBatch { header, batch }| {
-            SealedBatch::seal(header.epoch_id, self.head, batch.time, batch.entries.clone())
-        }))
+        Ok(committed.as_ref().map(seal_batch))
     }
+}
+
+/// Only the positions and the time of the result's header have a meaning.
+fn seal_batch(CommittedBatch { header, batch }: &CommittedBatch) -> SealedBatch {
+    let previous = LogHead { position: Position(batch.first_position.0 - 1), ..header.head };
+    SealedBatch::seal(header.epoch_id, previous, batch.time, batch.entries.clone())
 }

@@ -325,3 +325,24 @@ fn seal_waits_until_the_stored_inserts_are_logged() {
     regions.run_promote().expect_exit_code(0);
     assert_eq!(scan_values(&regions.start_mirror_node(), &["orders"]), json!([70]));
 }
+
+#[test]
+fn mirror_has_the_values_of_segments() {
+    let regions = Regions { east: Store::start(), west: Store::start() };
+    // No checkpoint has the values, so the seed reads them from the segments.
+    let arguments = ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", "600000", "--segments", "all"];
+    let primary = Server::start(&mut create_command(&regions.east, &regions.west, LIVE, &arguments));
+    run_client(&primary, &["create-table", "seats"]);
+    let put_referenced_row = |key: &str| {
+        let segment_count = regions.east.list_paths("segments").len();
+        let position = put_row(&primary, &["seats", key, key]);
+        assert!(regions.east.list_paths("segments").len() > segment_count);
+        position
+    };
+    put_referenced_row("1");
+    add_mirror(&regions.east, &regions.west, &primary, [LIVE, MIRROR]).expect_exit_code(0);
+    regions.wait_until_mirrored(&primary, &put_referenced_row("2"), 60).unwrap();
+    drop(primary);
+    regions.run_promote().expect_exit_code(0);
+    assert_eq!(scan_values(&regions.start_mirror_node(), &["seats"]), json!([1, 2]));
+}

@@ -119,7 +119,7 @@ impl SegmentWriter {
     /// A provisional clock could be far ahead, and a segment with such a name would stay as long.
     pub fn update_state(&mut self, now: Instant, node_count: usize, replica: &Replica) {
         let catalog = replica.state.get_catalog();
-        let is_allowed = catalog.get_cluster_version() >= ClusterVersion::V5 && catalog.get_mirror().is_none();
+        let is_allowed = catalog.get_cluster_version() >= ClusterVersion::V5;
         self.is_enabled = self.policy.is_some() && is_allowed && replica.log_time > Timestamp(0);
         self.log_time = replica.log_time.max(replica.get_cursor().head.time);
         self.budget.update_share(now, node_count);

@@ -55,7 +55,12 @@ pub struct MirrorReport {
 
 pub fn run_mirror_scenario(seed: u64, ending: MirrorEnding) -> CheckResult<(RunReport, MirrorReport)> {
     let scenario = Scenario::new_regional(seed);
-    let mut scenario = if seed % 7 < 2 { scenario.add_zonal_buckets() } else { scenario };
+    let scenario = if seed % 7 < 2 { scenario.add_zonal_buckets() } else { scenario };
+    let mut scenario = match seed % 5 {
+        0 => scenario.add_segments(),
+        1 => scenario.add_mixed_segments(),
+        _ => scenario,
+    };
     // A mirror that is behind the retention must be seeded again.
     scenario.nodes.iter_mut().for_each(|node| node.retention.default_ms = 600_000);
     scenario.is_erasure_checked = false;

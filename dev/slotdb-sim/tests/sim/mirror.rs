@@ -100,3 +100,8 @@ fn promotion_without_the_witness_is_caught() {
 fn old_primary_that_skips_the_witness_is_caught() {
     assert_caught(PlantedBug::ServeBeforeWitnessRead, run_region_loss, Property::OldPrimary);
 }
+
+#[test]
+fn copy_of_references_is_caught() {
+    assert_caught(PlantedBug::MirrorCopiesReferences, run_region_loss, Property::MirrorPrefix);
+}
