@@ -345,12 +345,19 @@ impl MirrorRun {
         ]
         .map(get_stage);
         self.report.was_purge_split = stages[0] != stages[1];
+        if ending == MirrorEnding::RemovalRace {
+            let (commands, first) =
+                ([OperatorCommand::Promote, OperatorCommand::Detach], self.draw_integer(1) as usize);
+            self.start_command(first, commands[first]);
+            self.run_for_at_most(40)?;
+            self.start_command(1 - first, commands[1 - first]);
+            return self.run_for_at_most(3000);
+        }
         self.start_command(0, OperatorCommand::Promote);
-        self.run_for_at_most(if ending == MirrorEnding::RemovalRace { 40 } else { 600 })?;
-        match (ending, self.draw_integer(2)) {
-            (MirrorEnding::RemovalRace, _) => self.start_command(1, OperatorCommand::Detach),
-            (_, 0) => self.start_command(1, OperatorCommand::Promote),
-            (_, 1) => self.simulation.mirror_machines[0].kill_process(STEP, true, &mut self.simulation.context),
+        self.run_for_at_most(600)?;
+        match self.draw_integer(2) {
+            0 => self.start_command(1, OperatorCommand::Promote),
+            1 => self.simulation.mirror_machines[0].kill_process(STEP, true, &mut self.simulation.context),
             _ => {}
         }
         self.run_for_at_most(3000)
