@@ -15,6 +15,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The segment writer: which values leave the log, and what that gains](segment-writer.md)
 - [References in entries, layers and reads](references.md)
 - [Region mirror: the rules, checked on the real log](region-mirror.md)
+- [The asynchronous mirror](asynchronous-mirror.md)
 
 ## Leadership and failover
 

@@ -1,6 +1,6 @@
 # Region mirror: the rules, checked on the real log
 
-The mirror is not built. This entry records its safety rules as `dev/slotdb-sim/tests/sim/mirror_model.rs` checks them, and what the check changed.
+[The asynchronous mode is built](asynchronous-mirror.md), and the synchronous one is not. This entry records the safety rules of both as `dev/slotdb-sim/tests/sim/mirror_model.rs` checks them, and what the check changed.
 
 ## Problem
 

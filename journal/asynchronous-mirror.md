@@ -1,0 +1,47 @@
+# The asynchronous mirror
+
+The loss of a region lost every write since the last backup. The goal was to lose at most 1 s, to sell again within 5 s, and to add at most 2 ms to a hold.
+[The model](region-mirror.md) gave the rules, and [the design page](../docs/design/mirror.md) describes what is built.
+
+## Result
+
+`slotdb bench onsale --duration 12`, at 15,000 writes/s, on an idle machine of 32 cores, before segments. The mirror is 20 ms away in the emulator. Each figure is the median and range of three runs.
+
+| | No mirror | `--mirror async` |
+|---|---|---|
+| Hold p50, ms | 41.2 (41.1 to 41.2) | 41.3 (41.3 to 41.4) |
+| Hold p99, ms | 53.6 (53.5 to 54.0) | 54.2 (53.6 to 54.4) |
+| PUTs; GETs a second, in both buckets | 997; 113 | 1,002; 251 |
+| PUT MB/s | 50.9 | 58.7 |
+| `mirror_lag_p99_ms` | | 200 (188 to 200) |
+| With `--fault region-loss`: `lost_write_ms` | | 95 (60 to 107) |
+| From the start of `promote` to the first commit, ms | | 1,918 (1,833 to 2,839) |
+
+The checker found exactly the entries after the fork lost in each run. The time to decide on a promotion and to move the clients is the operator's.
+
+## Where the build differs from the model
+
+| Decision | Why | Price |
+|---|---|---|
+| A promotion ends the log with a `Promoting` claim, and continues from a checkpoint at a much later position | The old primary may have given the next positions to other entries. A client's last position, a row version or a watch's cursor would have two meanings. A restore already skips positions for that reason | The history before the fork is dropped. The simulation covers this variant, and the exhaustive model does not |
+| The mirror has its own database id from its seed on | A client then cannot mix the regions' nodes, and no id changes under a running node | A client that pins the id needs the new one |
+| A node needs the witness after its start, and after 2 s without a proof of being current | A lease from the witness would make every outage of the mirror an outage of the primary. No check at all lets a region that returns sell again | A restart during an outage of the mirror waits. A primary that is only cut off sells on, up to `--max-lag` |
+| The copy is an asynchronous task, and not part of the leader's state machine | It shares `Epoch` with the promoter, reads the history when it is behind, and adds one queue push to a commit | None measured |
+| The log has the mirror's URL, but not its endpoint | A client must not direct a node's credentials to another server | Each node needs the setting |
+
+SEGMENTS
+
+## Bugs found
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A takeover that had not read the mirror's log chose the slot of an earlier claim without data, forever | The simulation | Read the log first |
+| Followers could extend each other's clearance past the leader's | Reading | The leader sends the age of its own |
+| The status query took the fast path of `local` reads, which knows no mirror | The tests of the command | It goes to the node |
+| `seal` stopped the copy, so a planned switch-over lost 170 acknowledged writes with both buckets healthy | A tester | The command waits for the fold, and copies the rest of the log |
+| The planted bug of M2 was not caught | Its test | The read of the witness and the node's stop each hid it, so the planted bug now skips those too |
+
+## Incremental backups
+
+Each run read the whole backup back, so its cost grew with the backup. It now reads back what it wrote, and finds the older objects in a listing. Damage inside those is left to `verify`.
+`--retain-days` deletes only tables that the source no longer has: a table has the same name in every copy, so a late DELETE could otherwise damage another one.
