@@ -29,7 +29,25 @@ The checker found exactly the entries after the fork lost in each run. The time 
 | The copy is an asynchronous task, and not part of the leader's state machine | It shares `Epoch` with the promoter, reads the history when it is behind, and adds one queue push to a commit | None measured |
 | The log has the mirror's URL, but not its endpoint | A client must not direct a node's credentials to another server | Each node needs the setting |
 
-SEGMENTS
+## Segments
+
+| Option | Price | |
+|---|---|---|
+| Write no segment | The leader carries and paces every value, as before segments | Used until the last option was tested |
+| Copy the segments | By calculation, 500 more PUTs a second, or $9 an hour. The mirror needs its own collection and purge of them, and a catch-up past collected ones needs inlining anyway | Not built |
+| Copy batches with their values inline | The leader reads each segment once and sends its values, in the same 10 PUTs a second | Chosen |
+
+`--order-bytes 4000 --duration 8 --mirror async`, one run each:
+
+| Segments | Writes/s answered, of offered | Orders, MB/s | Hold p99; order p99, ms | Mirror lag p50; p99, ms |
+|---|---|---|---|---|
+| None | 8,578 of 15,000 | 26 | 87; 5,930 | 162; 358 |
+| Inlined | 15,000 of 15,000 | 52 | 35; 156 | 225; 479 |
+| Inlined | 29,800 of 30,000 | 103 | 69; 198 | 278; 847 |
+| Inlined | 60,000 of 60,000 | 208 | 280; 466 | 820; 2,193 |
+
+The last run misses the goal of 1 s, on a host that was short of CPU, and is too short to show whether the lag is bounded. One task reads and compresses a slot's values before it starts the next,
+so above about 100 MB/s the next step is to overlap those, or to copy the segments.
 
 ## Bugs found
 
