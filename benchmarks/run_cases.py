@@ -74,7 +74,7 @@ CASES: dict[str, tuple[str, str]] = {
     "scrapers": (f"{NATIONAL} --scale 0.1 --stored-rows 10000000 --scraper-rate 11000", f"{NATIONAL_FIELDS} scraper"),
     **{
         f"national-{fault}": (f"{NATIONAL} --fault {fault}", f"{FAILOVER} refused")
-        for fault in ("kill-leader", "kill-follower", "pause-leader", "partial-store-failure", "kill-all")
+        for fault in ("kill-leader", "kill-follower", "pause-leader", "drain-leader", "partial-store-failure", "kill-all")
     },
     "tail": ("--storage-profile tail", ""),
     "s3": ("--storage-profile s3", ""),
@@ -92,6 +92,7 @@ CASES: dict[str, tuple[str, str]] = {
     "none": ("--storage-profile none", ""),
     "kill-leader": ("--fault kill-leader", FAILOVER),
     "pause-leader": ("--fault pause-leader", FAILOVER),
+    "drain-leader": ("--fault drain-leader", FAILOVER),
     "stop-leader": ("--fault stop-leader", FAILOVER),
     "leader-receives-nothing": ("--fault leader-receives-nothing", FAILOVER),
     "cut-off-leader": ("--fault cut-off-leader", FAILOVER),

@@ -65,6 +65,7 @@ pub enum Request {
     },
     Status,
     ZonalStatus,
+    Control(slotdb_format::wire::NodeControl),
     /// See [`slotdb_format::wire::ClientRequest::Statistics`].
     Statistics {
         writer_hashes: Vec<u64>,
@@ -85,6 +86,7 @@ pub enum Reply {
     },
     Status(Box<NodeStatus>),
     ZonalStatus(Box<ZonalNodeStatus>),
+    Control(Result<slotdb_format::wire::ControlStatus, slotdb_format::wire::RequestError>),
     Statistics(Box<NodeStatistics>),
     /// The client's last position.
     Folded(Position),

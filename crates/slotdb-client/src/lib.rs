@@ -413,6 +413,7 @@ impl Client {
             }
             Request::Status => Ok((Body::Status, 0)),
             Request::Statistics { writer_hashes } => Ok((Body::Statistics { writer_hashes }, 0)),
+            Request::Control(control) => Ok((Body::Control(control), 0)),
             Request::ZonalStatus => Ok((Body::ZonalStatus, 0)),
             Request::WaitUntilFolded => Ok((Body::WaitUntilFolded(self.unfolded.get_newest_request()), 0)),
             Request::GetFoldVersions(_) => unreachable!("it is completed without a body"),
@@ -486,6 +487,7 @@ impl Client {
             Body::Statistics { writer_hashes } => {
                 (ClientRequest::Statistics { request_id, writer_hashes: writer_hashes.clone() }, 0)
             }
+            Body::Control(control) => (ClientRequest::Control { request_id, control: control.to_owned() }, 0),
             Body::ZonalStatus => (ClientRequest::ZonalStatus { request_id }, 0),
             Body::WaitUntilFolded(_) => unreachable!("a fold waiter expires before it is queued"),
         }

@@ -46,6 +46,7 @@ pub(super) enum Body {
     },
     Status,
     ZonalStatus,
+    Control(slotdb_format::wire::NodeControl),
     Statistics {
         writer_hashes: Vec<u64>,
     },

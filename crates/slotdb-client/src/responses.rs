@@ -62,6 +62,11 @@ impl Client {
                     self.complete_request(request_id, Reply::Status(status));
                 }
             }
+            ClientResponse::Control { request_id, result } => {
+                if self.remove_request(request_id).is_some() {
+                    self.complete_request(request_id, Reply::Control(result));
+                }
+            }
             ClientResponse::ZonalStatus { request_id, status } => {
                 if self.remove_request(request_id).is_some() {
                     self.complete_request(request_id, Reply::ZonalStatus(status));

@@ -208,6 +208,11 @@ impl NodeHandle {
         self.owner.0.store_access.is_lost()
     }
 
+    /// While this is set, the node is not ready.
+    pub fn is_drained(&self) -> bool {
+        self.owner.0.store_access.is_drained.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     pub fn get_peer_client(&self) -> Arc<dyn PeerClient> {
         self.owner.0.peer_client.clone()
     }

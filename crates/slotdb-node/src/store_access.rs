@@ -12,6 +12,7 @@ const SLOW_READ_DURATION: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub struct StoreAccess {
     is_lost: AtomicBool,
+    pub is_drained: AtomicBool,
     are_tables_lost: AtomicBool,
     is_isolated: AtomicBool,
 }
@@ -19,6 +20,7 @@ pub struct StoreAccess {
 impl StoreAccess {
     /// Called by the node's thread in each iteration.
     pub fn synchronize_node(&self, node: &Node) {
+        self.is_drained.store(node.is_drained(), Relaxed);
         self.is_lost.store(node.is_store_lost(), Relaxed);
         self.are_tables_lost.store(node.are_tables_lost(), Relaxed);
         self.is_isolated.store(node.is_isolated(), Relaxed);

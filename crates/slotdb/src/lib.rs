@@ -29,9 +29,9 @@ pub use slotdb_format::model::{
 };
 pub use slotdb_format::time::Timestamp;
 pub use slotdb_format::wire::{
-    AccessCounts, Cause, ClientActivity, ClientUsage, DenialCode, DurationHistogram, FlowStatus, JobStatistics,
-    NodeRole, NodeStatistics, NodeStatus, RecentActivity, StoreOperationStatistics, StoredSizes, WatchStatistics,
-    WriteLimit, WriteStages, ZonalBucketStatus, ZonalNodeStatus,
+    AccessCounts, Cause, ClientActivity, ClientUsage, ControlStatus, DenialCode, DurationHistogram, FlowStatus,
+    JobStatistics, NodeControl, NodeRole, NodeStatistics, NodeStatus, RecentActivity, StoreOperationStatistics,
+    StoredSizes, WatchStatistics, WriteLimit, WriteStages, ZonalBucketStatus, ZonalNodeStatus,
 };
 pub use slotdb_format::{limits, model};
 #[cfg(feature = "embedded")]

@@ -1,6 +1,7 @@
 //! The commands that act as a client of running nodes.
 
 mod activity;
+mod control;
 mod history;
 mod index_comparison;
 mod indexes;
@@ -88,6 +89,10 @@ pub enum DataCommand {
     Export(Invocation<transfer::ExportArgs>),
     /// Show each node's role and lag, where time goes, the bill, and the cause of slow requests.
     Status(Invocation<status::StatusArgs>),
+    /// Move the leadership, checkpoint duty and the clients off a node, which keeps running.
+    Drain(control::DrainArgs),
+    /// Make a node the leader.
+    TransferLeader(control::NodeArgs),
 }
 
 #[derive(clap::Args)]
@@ -183,6 +188,8 @@ pub async fn run_data_command(command: DataCommand) -> anyhow::Result<ExitCode> 
         DataCommand::LookupKey(invocation) => invocation.run_write(write::lookup_key).await,
         DataCommand::Import(invocation) => invocation.run_write(transfer::import_rows).await,
         DataCommand::Export(invocation) => invocation.run(transfer::export_rows).await,
+        DataCommand::Drain(args) => control::drain_node(args).await,
+        DataCommand::TransferLeader(args) => control::transfer_leader(args).await,
         DataCommand::Status(Invocation { args, json, connection }) => {
             status::show_status(args, &connection, &mut Printer::new(json)).await
         }

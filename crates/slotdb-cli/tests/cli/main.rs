@@ -14,6 +14,7 @@ mod descriptors;
 mod diagnosis;
 mod direct_path;
 mod doctor;
+mod drain;
 mod environment;
 mod exit_statuses;
 mod export_destination;

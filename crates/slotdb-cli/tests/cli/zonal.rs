@@ -93,6 +93,17 @@ fn count_objects_with(store: &Store, bucket_name: &str, text: &str) -> usize {
     })
 }
 
+/// Two buckets decide the scan. The third answers within the request timeout, so its requests keep their connections.
+#[test]
+fn takeover_does_not_wait_for_a_zonal_bucket_that_answers_late() {
+    let (_lock, store) = start_exclusive_store();
+    kill_leader_before_its_regional_copy(&store);
+    store.emulator.add_fault(Fault::new(FaultKind::Delay { delay_ms: 2000 }).with_bucket(BUCKET_NAMES[0])).unwrap();
+    let nodes = [(); 2].map(|()| start_node(&store, &[&create_zonal_flag()]));
+    put_row(&nodes[0], &["seats", "3", "\"late\""]);
+    assert_eq!(scan_values(&nodes[1], &["seats"]), json!(["copied", "zonal", "late"]));
+}
+
 #[test]
 fn invalid_settings_are_refused() {
     let (_lock, store) = start_exclusive_store();

@@ -29,8 +29,8 @@ pub(crate) struct LeaderView {
     pub is_partitioned: bool,
     /// This node's requests to the store fail, and those of another may not, so clients must move.
     pub is_access_impaired: bool,
-    /// Some of its requests work only through a peer, so clients should move.
-    pub is_degraded: bool,
+    /// It is drained, or some of its requests work only through a peer, so clients should move.
+    pub is_shedding: bool,
     /// By how much the cluster's slowness delays the replacement of a failed leader.
     pub detection_delay: Duration,
     /// The leader may have an older format, and then cannot read an inbox object or an abort list of this node.

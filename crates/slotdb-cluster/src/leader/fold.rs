@@ -80,7 +80,7 @@ pub(super) struct FoldTask {
     is_recovered: bool,
     /// The reserved object of the first search that the scheduler is working on.
     awaited_name: Option<InboxName>,
-    listings: TakeoverListings,
+    pub listings: TakeoverListings,
     pub reservations: Reservations,
     /// Otherwise no keys are reserved, and every insert waits for its verdict.
     is_fold_timely: bool,
@@ -148,6 +148,12 @@ impl FoldTask {
                 if self.reservations.path_record.handle_response(now, request_number, response) {
                     self.listings.is_stopped = true;
                     scheduler.finish_listing(Instant::NEVER, Timestamp::MAX);
+                }
+                return;
+            }
+            (FoldTag::PeekPath { started_at, log_time }, _) => {
+                if !self.is_recovered && self.listings.handle_path_response(started_at, &response) {
+                    scheduler.finish_listing(started_at, log_time);
                 }
                 return;
             }

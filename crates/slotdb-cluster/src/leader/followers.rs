@@ -63,6 +63,8 @@ pub(super) struct Followers {
     tolerance: Duration,
     /// The address of the latest standby whose link has closed, and when.
     lost_standby: Option<(String, Instant)>,
+    /// The follower that has asked for the leadership, and the times of its first and its latest request.
+    applicant: Option<(PeerLink, Instant, Instant)>,
     /// `None` gives the duty to the leader.
     checkpointer: Option<PeerLink>,
     /// Every follower has had the duty and produced nothing, so the leader keeps it.
@@ -81,6 +83,7 @@ impl Followers {
             announcer: Announcer::default(),
             tolerance: PeerDelay::new(now).get_tolerance(),
             lost_standby: None,
+            applicant: None,
             checkpointer: None,
             is_leader_checkpointer: false,
             checkpoint_progress: (Position(0), now),
@@ -109,6 +112,24 @@ impl Followers {
         let mut ranked = self.iter_ranked(now);
         let standby = ranked.next().filter(|standby| self.is_current(now, standby) && standby.sent_rank == Some(0))?;
         ranked.all(|follower| follower.sent_rank != Some(0)).then_some(&standby.address)
+    }
+
+    /// Gives rank 0 to the follower on `link`, which has asked for the leadership, unless it lags or lacks the store.
+    pub fn promote_follower(&mut self, now: Instant, link: PeerLink) {
+        let is_applicant = |follower: &FollowerLink| follower.link == link && self.is_current(now, follower);
+        let Some(index) = self.links.iter().position(is_applicant) else { return };
+        let earlier = self.applicant.filter(|(applicant, ..)| index == 0 && *applicant == link);
+        self.applicant = Some((link, earlier.map_or(now, |(_, first_at, _)| first_at), now));
+        self.links[..=index].rotate_right(1);
+    }
+
+    /// After a store timeout as the standby, it has been announced every batch in flight.
+    pub fn has_standby_asked(&self, now: Instant, timeouts: &Timeouts) -> bool {
+        self.applicant.is_some_and(|(link, first_at, latest_at)| {
+            self.get_standby_link(now) == Some(link)
+                && now - first_at >= timeouts.get_store_timeout()
+                && now - latest_at < timeouts.get_takeover_timeout()
+        })
     }
 
     fn is_current(&self, now: Instant, follower: &FollowerLink) -> bool {

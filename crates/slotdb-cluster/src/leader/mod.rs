@@ -163,9 +163,10 @@ impl Leader {
         self.is_active() && self.followers.is_leader_checkpointing()
     }
 
-    /// The address of a standby to which this leader can hand over now.
-    pub fn find_ready_standby(&self, now: Instant) -> Option<&str> {
-        self.followers.find_ready_standby(now).filter(|_| self.is_active())
+    /// The address of the standby if this leader should hand over now, because `is_leaving` or the standby has asked.
+    pub fn find_successor(&self, now: Instant, is_leaving: bool, timeouts: &Timeouts) -> Option<&str> {
+        let is_due = self.is_active() && (is_leaving || self.followers.has_standby_asked(now, timeouts));
+        self.followers.find_ready_standby(now).filter(|_| is_due)
     }
 
     pub fn get_view(&self, now: Instant, timeouts: &Timeouts) -> LeaderView {
@@ -255,6 +256,9 @@ impl Leader {
             PeerMessage::Introduce { node_id } => {
                 self.member_list.retain_links(|link| self.followers.has_link(link));
                 link.into_iter().for_each(|link| self.member_list.record_node_id(link, node_id));
+            }
+            PeerMessage::RequestLeadership => {
+                link.into_iter().for_each(|link| self.followers.promote_follower(now, link))
             }
             PeerMessage::ReportUsage(usage) => self.credits.record_usage(link, usage),
             message => self.barriers.add_request(
@@ -416,6 +420,8 @@ impl Leader {
         let epoch = self.get_writer().and_then(ActiveEpoch::from_writer);
         let is_time_recorded = clock.may_sequence(now) && clock.is_record_committed();
         let time = (now, self.log_time.max(clock.get_time(now)), is_time_recorded);
+        self.fold.listings.predecessor_slot =
+            self.get_writer().and_then(LogWriter::get_predecessor).map(|id| id.claim_slot);
         self.fold.run_due_work(time, epoch, &mut self.scheduler, effects);
         self.barriers.awaited_proof_at = self.fold.reservations.get_awaited_time();
         self.update_scheduler(now, clock, timeouts, replica, effects);

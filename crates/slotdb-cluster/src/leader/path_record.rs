@@ -116,8 +116,7 @@ impl PathRecord {
                     self.retry.record_failure(now);
                     return false;
                 }
-                let is_closed =
-                    record.is_some_and(|record| !record.is_open && Some(record.claim_slot) == self.predecessor_slot);
+                let is_closed = record.is_some_and(|record| record.is_closed_by(self.predecessor_slot));
                 (PutCondition::IfMatch(object.version), is_closed)
             }
             _ => {

@@ -2,11 +2,14 @@
 //!
 //! Such a write cannot take an insert's key, so it must only follow the inserts that were acknowledged before it
 //! arrived. A listing that starts after its arrival and has no reserved object shows that all of those are committed.
-//! These listings run beside the fences.
+//! These listings run beside the fences. So does a read of `direct-path`, which is faster, and shows the same if the
+//! predecessor has closed that record. A claim with another predecessor is void, and so are the verdicts after it.
 
 use std::time::Duration;
 
-use slotdb_format::store::{MAX_LISTED_INBOX_OBJECTS, StoreRequest, StoreResponse};
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::store::{MAX_LISTED_INBOX_OBJECTS, ObjectName, StoreRequest, StoreResponse};
+use slotdb_format::stored::direct_path::DirectPathRecord;
 use slotdb_format::time::{Instant, Timestamp};
 
 use crate::node::effects::Effects;
@@ -23,6 +26,9 @@ pub(super) struct TakeoverListings {
     in_flight_count: u32,
     /// The inbox may have reserved objects, so only the search can release writes, or all of them are released.
     pub is_stopped: bool,
+    /// That of the claim that was sent.
+    pub predecessor_slot: Option<SlotNumber>,
+    is_path_open: bool,
 }
 
 impl TakeoverListings {
@@ -41,7 +47,24 @@ impl TakeoverListings {
             effects.wake_at(self.next_listing_at);
             let operation = Operation::Lead(LeaderTag::Fold(FoldTag::List { started_at: now, log_time }));
             effects.start_store_request(operation, StoreRequest::ListInbox);
+            if self.predecessor_slot.is_some() && !self.is_path_open {
+                let operation = Operation::Lead(LeaderTag::Fold(FoldTag::PeekPath { started_at: now, log_time }));
+                effects.start_store_request(operation, StoreRequest::Get(ObjectName::DirectPath));
+            }
         }
+    }
+
+    /// As [`Self::handle_response`], for a read of `direct-path`.
+    pub fn handle_path_response(&mut self, started_at: Instant, response: &StoreResponse) -> bool {
+        let record = if let StoreResponse::Found(object) = response {
+            DirectPathRecord::decode(&object.bytes).ok()
+        } else {
+            None
+        };
+        let is_closed = record.is_some_and(|record| record.is_closed_by(self.predecessor_slot));
+        self.is_path_open |= !is_closed && *response != StoreResponse::Failed;
+        self.awaited_at.take_if(|awaited_at| is_closed && *awaited_at < started_at);
+        is_closed
     }
 
     /// Returns whether the writes that arrived before `started_at` may pass.

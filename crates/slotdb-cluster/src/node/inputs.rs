@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use slotdb_format::ids::ConnectionId;
-use slotdb_format::model::Route;
+use slotdb_format::model::{InvalidInput, Route};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::{Instant, Now};
 use slotdb_format::wire::{ClientRequest, ClientResponse};
@@ -165,6 +165,10 @@ impl Node {
                 unreachable!("the driver answers it")
             }
             ClientRequest::Subscribe { is_movable } => self.advisor.add_subscriber(connection_id, is_movable, effects),
+            ClientRequest::Control { request_id, control } => {
+                let result = self.handle_control(control).map_err(|reason| InvalidInput::new(reason).into());
+                self.effects.respond(connection_id, ClientResponse::Control { request_id, result });
+            }
             ClientRequest::WatchNodes => self.directory.add_watcher(connection_id, effects),
             ClientRequest::Ping => effects.respond(connection_id, ClientResponse::Pong),
         }

@@ -75,6 +75,7 @@ pub struct Node {
     seal_wait: SealWait,
     mirroring: mirroring::Mirroring,
     own_access: OwnAccess,
+    is_drained: bool,
     effects: Effects,
 }
 
@@ -105,6 +106,7 @@ impl Node {
             seal_wait: SealWait::default(),
             mirroring: Default::default(),
             own_access: OwnAccess::default(),
+            is_drained: false,
             effects: Effects::default(),
             config,
         };
@@ -355,7 +357,7 @@ impl Node {
             is_partitioned: view.is_partitioned || self.older_format.is_some(),
             detection_delay: self.timeouts.get_detection_delay(),
             is_access_impaired: self.own_access.is_impaired && !is_planted(PlantedBug::KeepClientsWithoutStore),
-            is_degraded: self.own_access.is_degraded(),
+            is_shedding: self.own_access.is_degraded() || self.is_drained,
             is_format_unconfirmed: self.replica.find_older_format().is_some() || is_log_unread,
             ..view
         }

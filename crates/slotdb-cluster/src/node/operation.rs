@@ -46,8 +46,18 @@ pub(crate) enum LeaderTag {
 #[derive(Clone, Copy)]
 pub(crate) enum FoldTag {
     Search(SearchTag),
-    List { started_at: Instant, log_time: Timestamp },
-    PathRecord { request_number: u64 },
+    List {
+        started_at: Instant,
+        log_time: Timestamp,
+    },
+    /// A read of `direct-path` beside a `List`.
+    PeekPath {
+        started_at: Instant,
+        log_time: Timestamp,
+    },
+    PathRecord {
+        request_number: u64,
+    },
     Delete(InboxDelete),
 }
 

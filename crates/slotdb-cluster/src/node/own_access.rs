@@ -31,6 +31,11 @@ impl OwnAccess {
     pub fn is_degraded(&self) -> bool {
         self.routes.is_degraded
     }
+
+    /// Whether the node should neither lead nor write checkpoints.
+    pub fn is_unfit(&self) -> bool {
+        self.is_impaired || self.routes.is_degraded
+    }
 }
 
 impl Node {
@@ -109,7 +114,7 @@ impl Node {
             && !is_planted(PlantedBug::ApplyPastMemoryLimit);
         match &mut self.role {
             Role::Follower(follower) => {
-                follower.report_store_loss(is_impaired || routes.is_degraded, &mut self.effects);
+                follower.report_store_loss(access.is_unfit() || self.is_drained, &mut self.effects);
                 follower.store_trusted_at = access.trusted_at;
             }
             Role::Leader(leader) => (leader.has_peer_route, leader.is_blocked) = (routes.has_peer_route, is_blocked),

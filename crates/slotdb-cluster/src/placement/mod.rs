@@ -123,6 +123,10 @@ impl Advisor {
         }
     }
 
+    pub fn count_movable_clients(&self) -> usize {
+        self.movable_clients.len()
+    }
+
     /// The next client connection to close.
     pub fn poll_disconnect(&mut self) -> Option<ConnectionId> {
         self.disconnects.pop()
@@ -138,7 +142,7 @@ impl Advisor {
         put_latency: Duration,
         effects: &mut Effects,
     ) -> Option<PeerMessage> {
-        let is_cut_off = view.is_partitioned || view.is_access_impaired || view.is_degraded;
+        let is_cut_off = view.is_partitioned || view.is_access_impaired || view.is_shedding;
         self.evict_if_partitioned(now, is_cut_off, view.is_access_impaired, effects);
         if view.health != LeaderHealth::Responsive || is_cut_off || !(is_current || view.is_local) {
             (self.target_count, self.shares) = (None, None);

@@ -155,6 +155,8 @@ pub enum PeerMessage {
         cleared_at: Option<Instant>,
         progress: Box<slotdb_format::wire::MirrorProgress>,
     },
+    /// An operator has asked the sender to lead. It is repeated until the leader hands over.
+    RequestLeadership,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

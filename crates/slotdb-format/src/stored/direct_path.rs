@@ -15,6 +15,11 @@ pub struct DirectPathRecord {
 }
 
 impl DirectPathRecord {
+    /// Whether the epoch of `claim_slot` has closed it.
+    pub fn is_closed_by(&self, claim_slot: Option<SlotNumber>) -> bool {
+        !self.is_open && Some(self.claim_slot) == claim_slot
+    }
+
     pub fn encode(&self) -> Bytes {
         encode_object(ObjectKind::DirectPath, self)
     }

@@ -71,6 +71,11 @@ pub enum ClientRequest {
     },
     /// Names the connection in the node's statistics. It has no response, and only the first one counts.
     SetApplicationName(String),
+    /// Needs the admin permission.
+    Control {
+        request_id: RequestId,
+        control: super::NodeControl,
+    },
 }
 
 /// A [`ClientRequest`] as a node receives it.
@@ -173,6 +178,10 @@ pub enum ClientResponse {
     WatchProgress {
         position: Position,
         time: Timestamp,
+    },
+    Control {
+        request_id: RequestId,
+        result: Result<super::ControlStatus, RequestError>,
     },
 }
 

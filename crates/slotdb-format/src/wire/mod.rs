@@ -5,6 +5,7 @@
 
 mod cause;
 mod client;
+mod control;
 mod credit;
 mod mirror;
 mod page;
@@ -22,6 +23,7 @@ pub use client::{
     Advice, ClientRequest, ClientResponse, NodeRole, NodeStatus, Placement, Refusal, RequestError, RequestFrame,
     ZonalBucketStatus, ZonalNodeStatus, decode_request_frame,
 };
+pub use control::{ControlStatus, NodeControl};
 pub use credit::{
     CreditLimits, FlowStatus, INITIAL_CREDIT_LIMIT, MAX_CREDIT_LIMIT, SizeClass, WRITE_OVERHEAD_COST, WriteCharge,
     WriteLimit, get_write_cost,

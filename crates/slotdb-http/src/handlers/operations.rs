@@ -39,6 +39,9 @@ pub async fn get_readiness(call: Call) -> CallResult {
     {
         return Err(ApiError::for_unavailability("the node has not read its mirror's witness"));
     }
+    if call.context.node.is_drained() {
+        return Err(ApiError::for_unavailability("the node is drained"));
+    }
     if call.context.node.is_store_lost() {
         return Err(ApiError::for_unavailability("the node cannot use the store"));
     }

@@ -254,7 +254,7 @@ impl ClientConnection<'_> {
                 return Ok(());
             }
             // A response is far larger than its request, so a client must read them.
-            ClientRequest::Statistics { .. } if self.output.lock().is_backlogged() => {
+            ClientRequest::Statistics { .. } | ClientRequest::Control { .. } if self.output.lock().is_backlogged() => {
                 return Err(CloseReason::Overloaded);
             }
             ClientRequest::Statistics { request_id, writer_hashes } => {
@@ -262,7 +262,12 @@ impl ClientConnection<'_> {
                 self.output.lock().queue_response(&ClientResponse::Statistics { request_id: *request_id, statistics });
                 return Ok(());
             }
-            ClientRequest::WatchNodes | ClientRequest::CloseWatch { .. } => {
+            &ClientRequest::Control { request_id, .. } if let Err(denial) = self.access.check_node_control() => {
+                let result = Err(Refusal::PermissionDenied(denial).into());
+                self.output.lock().queue_response(&ClientResponse::Control { request_id, result });
+                return Ok(());
+            }
+            ClientRequest::WatchNodes | ClientRequest::Control { .. } | ClientRequest::CloseWatch { .. } => {
                 return self.dispatch_request(request, frame_bytes);
             }
             ClientRequest::SetApplicationName(name) => {

@@ -230,6 +230,10 @@ impl Access {
         })
     }
 
+    pub fn check_node_control(&self) -> Result<(), Denial> {
+        self.check_level(Permission::Admin, "draining a node or moving the leadership")
+    }
+
     fn check_level(&self, required: Permission, denial: impl Into<Denial>) -> Result<(), Denial> {
         if self.get_level() >= required { Ok(()) } else { Err(denial.into()) }
     }

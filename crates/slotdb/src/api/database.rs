@@ -7,7 +7,10 @@ use slotdb_client::{Reply, Request};
 
 use super::create_mismatch_error;
 use crate::runtime::{Completion, Connector, Sessions, Timeout};
-use crate::{ConnectOptions, Consistency, NodeStatistics, NodeStatus, Position, Result, Route, ZonalNodeStatus};
+use crate::{
+    ConnectOptions, Consistency, ControlStatus, NodeControl, NodeStatistics, NodeStatus, Position, Result, Route,
+    ZonalNodeStatus,
+};
 
 /// A client with any number of requests in flight. Clones, and the handles that the `with_*`
 /// methods return, share one connection and read each other's writes.
@@ -124,6 +127,22 @@ impl Database {
         match self.execute_request(Request::Status).await.result? {
             Reply::Status(status) => Ok(*status),
             _ => Err(create_mismatch_error()),
+        }
+    }
+
+    /// Repeats `control` on that node until it is complete or the timeout has passed, and returns the last status.
+    /// It needs the admin permission, and cluster version 5.
+    pub async fn control_node(&self, control: NodeControl) -> Result<ControlStatus> {
+        let (started_at, timeout) = (std::time::Instant::now(), self.timeout);
+        loop {
+            let Reply::Control(result) = self.execute_request(Request::Control(control)).await.result? else {
+                return Err(create_mismatch_error());
+            };
+            let status = result.map_err(slotdb_client::ClientError::from)?;
+            if status.is_complete || started_at.elapsed() >= timeout {
+                return Ok(status);
+            }
+            tokio::time::sleep(super::schema::MAX_INDEX_POLL_INTERVAL).await;
         }
     }
 

@@ -210,6 +210,17 @@ impl Node {
         get_status.await.is_some_and(|status| status.is_committing)
     }
 
+    /// A client that finds no other node may keep a drained node from completing, so only the role is checked.
+    pub async fn run_control(&self, control: slotdb::NodeControl) -> anyhow::Result<()> {
+        let database = self.connect_directly().await.context("the node does not answer")?;
+        let status = database.control_node(control).await?;
+        anyhow::ensure!(
+            status.role != slotdb::NodeRole::Leader,
+            "{control:?} has left the node the leader: {status:?}"
+        );
+        Ok(())
+    }
+
     async fn connect_directly(&self) -> Option<slotdb::Database> {
         let target = Target::from_addresses(vec![self.listen_address.to_string()]);
         target.open_database(Route::Log, STATUS_TIMEOUT).await.ok()

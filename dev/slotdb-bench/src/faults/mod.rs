@@ -30,6 +30,8 @@ pub enum FaultName {
     PauseLeader,
     /// SIGTERM the leader; restart it after 2 s.
     StopLeader,
+    /// Drain the leader; undo that after 2 s.
+    DrainLeader,
     /// Kill the leader after a slot lands and before it can report it, then resend recent holds
     /// from another process at 10,000 per second.
     KillAfterCommit,
@@ -116,7 +118,7 @@ impl FaultName {
         Duration::from_secs(match self {
             Self::StorageOutage => 10,
             Self::KillLeader | Self::KillFollower | Self::KillAfterCommit | Self::KillAfterFold => 2,
-            Self::KillAfterDirectAck | Self::StopLeader => 2,
+            Self::KillAfterDirectAck | Self::StopLeader | Self::DrainLeader => 2,
             Self::KillAll | Self::RollingRestart => 0,
             _ => 5,
         })

@@ -8,7 +8,7 @@ use rand::RngExt;
 use slotdb_emulator::{Fault, FaultId, FaultKind, Operation};
 use slotdb_format::model::Route;
 use slotdb_format::store::{LOG_DIRECTORY, ZONAL_DIRECTORY};
-use slotdb_format::wire::NodeRole;
+use slotdb_format::wire::{NodeControl, NodeRole};
 use tokio::time::sleep;
 
 use super::partial_failure::{choose_partial_failure, describe_faults};
@@ -51,6 +51,11 @@ impl FaultInjector<'_> {
                 node.terminate().await?;
                 sleep(duration).await;
                 node.start().await?;
+            }
+            FaultName::DrainLeader => {
+                node.run_control(NodeControl::Drain).await?;
+                sleep(duration).await;
+                node.run_control(NodeControl::Undrain).await?;
             }
             FaultName::LeaderReceivesNothing => {
                 node.set_proxy_blocking(Blocking::Inbound)?;

@@ -44,6 +44,8 @@ pub enum DirectBug {
     CloseBeforeCommit,
     CloseAnyVersion,
     ReadRecordBesideFences,
+    PeekBeforeArrival,
+    PeekAtEarlierClosing,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -151,6 +153,8 @@ enum Step {
     StartTerm(usize),
     EndTerm(usize),
     ReadRecord(usize),
+    /// A read of the record beside the fences, which stands for a listing.
+    PeekRecord(usize),
     OpenRecord(usize),
     SendClosing(usize),
     LandClosing(usize),
@@ -288,6 +292,12 @@ impl System<'_> {
                     && !self.is_recovered(leader_index)
                     && (is_fenced || (leader.has_claimed && self.has_bug(DirectBug::ReadRecordBesideFences)))
             }
+            Step::PeekRecord(leader_index) => {
+                let leader = &self.leaders[leader_index];
+                let predecessor_index = leader.predecessor_index.unwrap_or(leader.claim_start.0);
+                let is_trusted = |index| index == predecessor_index || self.has_bug(DirectBug::PeekAtEarlierClosing);
+                leader.has_claimed && !self.is_recovered(leader_index) && self.closing_index.is_some_and(is_trusted)
+            }
             Step::OpenRecord(leader_index) => {
                 let leader = &self.leaders[leader_index];
                 leader.record_write_count < self.bounds.record_write_count
@@ -359,7 +369,8 @@ impl Model for System<'_> {
         for leader_index in 0..self.leaders.len() {
             let leader_steps =
                 [Step::Claim, Step::Fence, Step::List, Step::Search, Step::Fold, Step::StartTerm, Step::EndTerm];
-            let record_steps = [Step::ReadRecord, Step::OpenRecord, Step::SendClosing, Step::LandClosing];
+            let record_steps =
+                [Step::ReadRecord, Step::PeekRecord, Step::OpenRecord, Step::SendClosing, Step::LandClosing];
             steps.extend(leader_steps.into_iter().chain(record_steps).map(|step| step(leader_index)));
         }
         steps.retain(|step| self.is_enabled(*step));
@@ -400,9 +411,13 @@ impl Model for System<'_> {
                 self.leaders[leader_index].predecessor_index = Some(self.live_index);
                 (self.live_index, self.leaders[leader_index].claim_start) = (leader_index, (leader_index, 0));
             }
-            Step::List(leader_index) => {
+            Step::List(leader_index) | Step::PeekRecord(leader_index) => {
+                let early_bug = match step {
+                    Step::List(_) => DirectBug::TrustListingBeforeArrival,
+                    _ => DirectBug::PeekBeforeArrival,
+                };
                 let is_released = |index: &usize| {
-                    (self.writes[*index].preceding.is_some() || self.has_bug(DirectBug::TrustListingBeforeArrival))
+                    (self.writes[*index].preceding.is_some() || self.has_bug(early_bug))
                         && (self.get_key(*index).is_none() || self.has_bug(DirectBug::TrustListingForDirectTable))
                 };
                 self.leaders[leader_index].released = write_indexes.filter(is_released).collect();

@@ -16,7 +16,7 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, StoreRequest};
 use slotdb_format::stored::lease::decode_renewed_at;
 use slotdb_format::time::{Instant, Timestamp};
-use slotdb_format::wire::{ClientResponse, NodeRole, NodeStatus};
+use slotdb_format::wire::{ClientResponse, ControlStatus, NodeControl, NodeRole, NodeStatus};
 use slotdb_log::ZonalPolicy;
 use slotdb_routes::RouteCounts;
 
@@ -146,6 +146,15 @@ impl Machine {
 
     pub fn get_cluster_version(&self) -> Option<ClusterVersion> {
         Some(self.process.as_ref()?.node.as_ref()?.get_cluster_version())
+    }
+
+    /// `None` if the node does not run, or refuses.
+    pub fn control_node(&mut self, control: NodeControl, context: &mut Context) -> Option<ControlStatus> {
+        let process = self.process.as_mut().filter(|_| context.environment.get_time() >= self.inactive_until)?;
+        let status =
+            process.node.as_mut().filter(|_| process.max_version == ClusterVersion::LATEST)?.handle_control(control);
+        self.schedule_work(context);
+        status.ok()
     }
 
     pub fn request_shutdown(&mut self, context: &mut Context) {

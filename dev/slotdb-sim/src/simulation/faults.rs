@@ -47,6 +47,8 @@ pub enum NodeFault {
     },
     /// A graceful shutdown and a restart.
     Shutdown,
+    /// One request of an operator.
+    Control(slotdb_format::wire::NodeControl),
     /// The release with which the node next starts.
     SetRelease(ClusterVersion),
     /// Holds back packets between the node and other nodes, and its clients if `includes_clients`.
@@ -344,6 +346,7 @@ impl Simulation {
             NodeFault::Suspend { duration, stops_monotonic_clock } => {
                 machine.suspend_machine(duration, stops_monotonic_clock, context)
             }
+            NodeFault::Control(control) => _ = machine.control_node(control, context),
             NodeFault::Shutdown => machine.request_shutdown(context),
             NodeFault::Partition { blocks_incoming, blocks_outgoing, includes_clients } => {
                 let clients = (0..client_count).map(Host::Client).filter(|_| includes_clients);

@@ -23,7 +23,7 @@ use slotdb_checkpoint::TABLE_DIRECTORY;
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::encode_value;
 use slotdb_format::time::Instant;
-use slotdb_format::wire::NodeRole;
+use slotdb_format::wire::{ControlStatus, NodeControl, NodeRole};
 use slotdb_routes::RouteCounts;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -272,6 +272,11 @@ impl Simulation {
                 peer_attempt_count: sum.peer_attempt_count + counts.peer_attempt_count,
             }
         })
+    }
+
+    /// `None` if the node does not run, or refuses.
+    pub fn control_node(&mut self, node_index: usize, control: NodeControl) -> Option<ControlStatus> {
+        self.machines[node_index].control_node(control, &mut self.context)
     }
 
     pub fn get_request_faults(&self) -> &RequestFaults {

@@ -102,6 +102,8 @@ fn every_rule_of_the_record_is_needed() {
         CloseBeforeCommit,
         CloseAnyVersion,
         ReadRecordBesideFences,
+        PeekBeforeArrival,
+        PeekAtEarlierClosing,
     ] {
         assert_caught(bug, &list_record_bounds());
     }

@@ -13,6 +13,7 @@ mod discovery;
 mod drops;
 mod failover;
 mod goal_model;
+mod handover;
 mod history;
 mod idle;
 #[cfg(debug_assertions)]

@@ -10,7 +10,7 @@
 //! | `CreditLimits` | The limit of bulk writes, for all |
 //! | `PurgeCheck` | A listing of no conflicts |
 //! | The `selection` of a scan, the `fields` of a watch, the `code` of a denial, the `cluster_version` of a status, the `watches`, `jobs` and `segments` of the statistics, schemas, included fields | Absent |
-//! | `WrittenHeads`, `IsCommitted`, `SplitKeys`, `WatchNodes`, `CloseWatch`, `SetApplicationName` | Absent |
+//! | `WrittenHeads`, `IsCommitted`, `SplitKeys`, `WatchNodes`, `CloseWatch`, `SetApplicationName`, `Control` | Absent |
 //! | `OpenWatch` | A `Read`, whose only response ends it |
 //! | `WatchProgress` | A get of no keys |
 
@@ -168,7 +168,10 @@ impl ClientAdapter {
             return self.encode_request(ClientRequest::Read { request_id, request });
         }
         match &mut request {
-            ClientRequest::WatchNodes | ClientRequest::CloseWatch { .. } | ClientRequest::SetApplicationName(_) => {
+            ClientRequest::WatchNodes
+            | ClientRequest::Control { .. }
+            | ClientRequest::CloseWatch { .. }
+            | ClientRequest::SetApplicationName(_) => {
                 return Ok(Vec::new());
             }
             ClientRequest::AbortUnstored { timeout_ms, submission } => {

@@ -1,0 +1,33 @@
+//! `drain` and `transfer-leader` on real nodes.
+
+use crate::process::Server;
+use crate::store::*;
+
+fn get_role(node: &Server) -> String {
+    let output = node.run_client(&["status", "--json", "--no-discovery"]).parse_lines().remove(0);
+    let nodes = output["nodes"].as_array().unwrap().iter();
+    let status =
+        nodes.map(|node| node.get("status").unwrap_or(node)).find(|status| status["address"] == *node.addresses);
+    status.unwrap_or_else(|| panic!("{output}"))["role"].as_str().unwrap().to_lowercase()
+}
+
+#[test]
+fn leadership_moves_to_the_named_node_and_leaves_a_drained_one() {
+    let store = Store::start();
+    let start_node = || Server::start(&mut store.create_command(LIVE, &["bench", "node", "--listen", "127.0.0.1:0"]));
+    let first = start_node();
+    run_client(&first, &["create-table", "rows"]);
+    first.run_client(&["drain", &first.addresses]).expect_error("no follower of this release could replace it");
+    let [second, third] = [(); 2].map(|()| start_node());
+    for node in [&third, &second, &second] {
+        first.run_client(&["transfer-leader", &node.addresses]).expect_exit_code(0);
+        assert_eq!(get_role(node), "leader");
+        put_row(&first, &["rows", "1", "1"]);
+    }
+    first.run_client(&["drain", &second.addresses]).expect_exit_code(0);
+    assert_eq!(get_role(&second), "follower");
+    put_row(&second, &["rows", "2", "2"]);
+    first.run_client(&["transfer-leader", &second.addresses]).expect_error("the node is drained");
+    first.run_client(&["drain", "--undo", &second.addresses]).expect_exit_code(0);
+    first.run_client(&["transfer-leader", &second.addresses]).expect_exit_code(0);
+}
