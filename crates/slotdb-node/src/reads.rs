@@ -104,7 +104,7 @@ fn poll_or_spawn(context: &Arc<Context>, output: &SharedOutput, job: ReadJob, is
 }
 
 /// Sends the response of `read`. Cancels it once its caller has gone: after `timeout`, or with the connection.
-/// It is refused if it waits for a store that the node has lost.
+/// It is refused if it waits for a store that the node has lost. One refused read at a time runs on until `timeout`.
 async fn finish_read(
     context: &Context,
     output: &SharedOutput,
@@ -113,11 +113,14 @@ async fn finish_read(
     read: impl Future<Output = Completion>,
 ) {
     let queue = output.lock().get_read_queue();
+    let mut read = std::pin::pin!(tokio::time::timeout(timeout, read));
+    let mut refused_read_lock = None;
     let completion = tokio::select! {
         biased;
-        result = tokio::time::timeout(timeout, read) => result.unwrap_or_else(|_| refuse_read(context, request_id)),
+        result = &mut read => result.unwrap_or_else(|_| refuse_read(context, request_id)),
         () = queue.wait_until_closed() => None,
         () = context.store_access.wait_for_loss() => {
+            refused_read_lock = context.store_access.refused_read_lock.try_lock().ok();
             let refusal = Refusal::Unavailable("the read needs the store, which this node cannot use".to_owned());
             Some((EncodedResponse::new(request_id, Err(refusal.into())), None))
         }
@@ -126,6 +129,9 @@ async fn finish_read(
         let mut output = output.lock();
         output.queue_read_response(&response, permit);
         output.flush();
+    }
+    if refused_read_lock.is_some() {
+        _ = read.await;
     }
 }
 

@@ -15,6 +15,8 @@ pub struct StoreAccess {
     pub is_drained: AtomicBool,
     are_tables_lost: AtomicBool,
     is_isolated: AtomicBool,
+    /// Held by the refused read that is not cancelled. Only its answer can show that the store is slow and not lost.
+    pub refused_read_lock: tokio::sync::Mutex<()>,
 }
 
 impl StoreAccess {

@@ -42,6 +42,8 @@ pub(crate) struct ClassState {
     /// How much of the budget was spent at that time.
     spent_budget: (f64, Instant),
     pub silence: Silence,
+    /// Of the latest answer on any route.
+    pub latest_latency: Duration,
 }
 
 impl ClassState {

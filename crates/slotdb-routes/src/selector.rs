@@ -87,7 +87,9 @@ impl RouteSelector {
                 let silence = state.silence.get_duration(now);
                 access.read_silence = access.read_silence.max(silence);
                 if class.method == Method::Get && &*class.directory == "tables" {
-                    access.table_silence = access.table_silence.max(silence);
+                    // Reads that are as slow as the latest answered one must not be refused.
+                    let latency = state.latest_latency;
+                    access.table_silence = access.table_silence.max(silence.saturating_sub(latency * 2));
                 }
             }
         }
@@ -213,6 +215,7 @@ impl RouteSelector {
         latency: Option<Duration>,
     ) {
         let class = self.get_class(request);
+        class.latest_latency = latency.unwrap_or(class.latest_latency);
         let was_degraded = class.is_degraded(now);
         class.record_sample(now, &attempt.route, Sample { started_at: attempt.started_at, latency });
         if !was_degraded && class.is_degraded(now) {

@@ -209,7 +209,9 @@ fn a_purge_fails_while_a_running_node_cannot_confirm_it() {
     let follower = start_node("follower");
     run_client(&follower, &["scan", "rows"]);
     let fault = Fault { key_substring: Some("/floor".to_owned()), ..Fault::new(FaultKind::InternalError) };
-    store.emulator.add_fault(fault.with_client("follower")).unwrap();
+    store.emulator.add_fault(fault.clone().with_client("follower")).unwrap();
+    // The follower would read the floor through the leader.
+    store.emulator.add_fault(fault.with_client("leader")).unwrap();
     // Every node has erased the history before position 0, so the command has only to confirm that.
     let mut command = leader.create_client_command(&["purge", "--before-position", "0", "--timeout-ms", "5000"]);
     command.env("SLOTDB_NODES", format!("{},{}", leader.addresses, follower.addresses));

@@ -144,15 +144,16 @@ async fn a_node_without_the_store_is_not_ready_and_does_not_hold_back_the_succes
     let follower = Server::start(command.env("AWS_ACCESS_KEY_ID", "follower"));
     wait_until("the follower is ready", async || send_get(&follower, "/readyz", None).await.0 == 200).await;
     store.0.add_fault(Fault::new(FaultKind::Hang).with_client("follower")).unwrap();
-    wait_until("a read that needs the store is refused", async || {
-        let output = follower.run_client(&["retention", "--timeout-ms", "2000"]);
-        output.stderr.contains("the read needs the store")
+    // The follower's requests work through the leader while that runs.
+    follower.run_client(&["retention"]).expect_exit_code(0);
+    assert_eq!(send_get(&follower, "/readyz", None).await.0, 200);
+    leader.stop(Signal::TERM);
+    wait_until("the follower has lost the store", async || {
+        send_get(&follower, "/readyz", None).await.1.contains("cannot use the store")
     })
     .await;
-    assert!(send_get(&follower, "/readyz", None).await.1.contains("cannot use the store"));
 
     store.run_command(OLD, &["restore", "--to", NEW, "--seal-source"]).expect_exit_code(0);
-    leader.stop(Signal::TERM);
     let successor = store.start_node(NEW, &leader.addresses, &[]);
     // A notice would arrive in this time.
     tokio::time::sleep(Duration::from_secs(1)).await;
@@ -166,25 +167,25 @@ async fn an_idle_follower_notices_the_loss_of_the_store_before_its_poll_fails() 
     let mut command = store.create_command(OLD, &["serve", "--listen", ANY_PORT, "--http-listen", ANY_PORT]);
     let follower = Server::start(command.env("AWS_ACCESS_KEY_ID", "follower"));
     wait_until("the follower is ready", async || send_get(&follower, "/readyz", None).await.0 == 200).await;
-    // A hanging poll fails only after 60 s.
-    store.0.add_fault(Fault::new(FaultKind::Hang).with_client("follower")).unwrap();
+    // A hanging poll fails only after 60 s. The route through the leader hangs too.
+    store.0.add_fault(Fault::new(FaultKind::Hang)).unwrap();
     let lost_at = Instant::now();
     wait_until("the follower is not ready", async || send_get(&follower, "/readyz", None).await.0 == 503).await;
     assert!(lost_at.elapsed() < Duration::from_secs(15), "the follower was ready for {:?}", lost_at.elapsed());
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_is_ready_once_it_has_measured_slow_gets_of_the_floor() {
+async fn a_node_stays_ready_while_gets_of_the_floor_are_slow() {
     let store = Store::start();
     let node = store.start_ready_node(OLD);
     store.0.add_fault(Fault::new(FaultKind::Delay { delay_ms: 4000 }).with_key_substring("/floor")).unwrap();
-    // The first check ends before its first answer.
-    wait_until("the first check has ended", async || {
+    // Includes a poll of the floor.
+    let deadline = Instant::now() + Duration::from_secs(15);
+    while Instant::now() < deadline {
         node.run_client(&["create-table", "seats"]);
-        send_get(&node, "/readyz", None).await.1.contains("cannot use the store")
-    })
-    .await;
-    wait_until("the node is ready", async || send_get(&node, "/readyz", None).await.0 == 200).await;
+        let (status, body) = send_get(&node, "/readyz", None).await;
+        assert_eq!(status, 200, "{body}");
+    }
 }
 
 /// Two linked nodes of `OLD` that have lost the store, and the address of a third, which they watch.

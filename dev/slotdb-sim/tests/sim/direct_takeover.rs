@@ -74,6 +74,22 @@ fn failover_without_listings_commits_ordinary_writes_once_the_stored_inserts_are
 
 /// The leader has logged every insert, but dies before it closes `direct-path`. Only a listing can show that.
 #[test]
+#[should_panic(expected = "the ordinary write is not committed")]
+fn known_issue_failover_without_listings_stalls_ordinary_writes_while_the_direct_path_is_open() {
+    let (mut simulation, leader_index, follower_index) = start_cluster(0).unwrap();
+    simulation.run_scripts([follower_index], |_| vec![create_order(0, 0, Route::Direct)]).unwrap();
+    simulation.run_for(SECOND / 4).unwrap();
+    assert!(simulation.get_statistics().direct_insert_count > 0);
+    assert!(simulation.get_oracle().list_open_inserts().is_empty());
+    fail_listings(&mut simulation);
+    kill_node(&mut simulation, leader_index, 60 * SECOND);
+    let committed_count = simulation.get_statistics().committed_count;
+    start_request(&mut simulation, follower_index, create_hold(1));
+    simulation.run_for(8 * SECOND).unwrap();
+    assert!(simulation.get_statistics().committed_count > committed_count, "the ordinary write is not committed");
+}
+
+#[test]
 fn failover_while_the_direct_path_is_open_commits_ordinary_writes_if_any_node_can_list() {
     for (seed, offset) in (0..5).flat_map(|seed| [(seed, 1), (seed, 2)]) {
         let (mut simulation, leader_index, follower_index) = start_cluster(seed).unwrap();

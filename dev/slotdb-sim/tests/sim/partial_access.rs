@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use slotdb_client::Request;
 use slotdb_format::model::{Consistency, KeyRange, MutationKind, Route};
+use slotdb_format::store::INBOX_DIRECTORY;
 use slotdb_format::wire::NodeRole;
 use slotdb_sim::environment::{RequestFailure, RequestFault, StoreFaults};
 use slotdb_sim::process::ClientSettings;
@@ -60,6 +61,10 @@ fn assert_kind_served(simulation: &mut Simulation, leader_index: usize, kind: &'
     let duration = measure_deletion(simulation, node_index, 1);
     assert!(duration < 3 * SECOND, "{kind} took {duration:?}");
     assert_eq!(simulation.get_statistics().epoch_count, 1, "{kind}");
+    if kind == "DELETE inbox" {
+        simulation.run_for(12 * SECOND).unwrap();
+        assert_eq!(simulation.get_bucket_mut().list_objects(INBOX_DIRECTORY, None).len(), 0, "objects in the inbox");
+    }
 }
 
 /// The verdict needs the stored row of `seat`.
@@ -251,6 +256,7 @@ fn leader_whose_gets_of_tables_become_slow_in_steps_loads_rows_faster_than_they_
             }
             let duration = measure_deletion(&mut simulation, leader_index, 0);
             assert!(duration < SECOND * 3 / 2, "{duration:?} after {delays_ms:?}, seed {seed}");
+            assert!(simulation.get_route_counts().won_repeat_count > 0, "{delays_ms:?}, seed {seed}");
         }
     }
 }
@@ -287,9 +293,9 @@ fn leader_without_the_tables_loads_rows_among_sporadic_stalls() {
         let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
         delay_table_gets(&mut simulation, Target::AllNodes, 30_000, 20);
         delay_table_gets(&mut simulation, Target::Node(leader_index), 30_000, 100);
-        measure_deletion(&mut simulation, leader_index, 0)
+        (measure_deletion(&mut simulation, leader_index, 0), simulation.get_statistics().epoch_count)
     };
-    check_seeds(0..10, measure_load, |duration| *duration < 9 * SECOND);
+    check_seeds(0..10, measure_load, |(duration, epoch_count)| *duration < 9 * SECOND && *epoch_count == 1);
 }
 
 #[test]
