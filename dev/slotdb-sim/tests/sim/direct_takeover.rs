@@ -77,7 +77,8 @@ fn failover_without_listings_commits_ordinary_writes_once_the_stored_inserts_are
 #[should_panic(expected = "the ordinary write is not committed")]
 fn known_issue_failover_without_listings_stalls_ordinary_writes_while_the_direct_path_is_open() {
     let (mut simulation, leader_index, follower_index) = start_cluster(0).unwrap();
-    simulation.run_scripts([follower_index], |_| vec![create_order(0, 0, Route::Direct)]).unwrap();
+    let orders: Vec<_> = (0..3).map(|key| create_order(key, 0, Route::Direct)).collect();
+    simulation.run_scripts([follower_index], |_| orders.clone()).unwrap();
     simulation.run_for(SECOND / 4).unwrap();
     assert!(simulation.get_statistics().direct_insert_count > 0);
     assert!(simulation.get_oracle().list_open_inserts().is_empty());
