@@ -82,4 +82,4 @@ The stall test's rate fell too little to be significant. Its seeds 0 to 1,299 in
 | The two tests with sporadic errors or stalls above | In two traced seeds, repeated errors had doubled the interval between the follower's rounds to 1.4 and 2 s, of the 6 s that it has. Seed 83 of the second test was not traced |
 | `known_issue_candidate_whose_fences_mostly_hang_is_replaced`, 5 s | If 90% hang, 65 fences need a median of 43 attempts for the last one, so hedges cannot meet the limit. It needs another node's requests, or a comparison with them. The early hedges lowered the median of 30 seeds from 28.6 to 17.5 s |
 
-The last three belong to the probes. Repeating a late request through a peer would replace those, so they got no further rule.
+The last three belong to the probes. Repeating a late request through a peer would replace those, so they got no further rule. [That was done later](store-routes.md).

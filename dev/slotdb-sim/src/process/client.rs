@@ -224,7 +224,7 @@ impl ClientProcess {
             }
             (request, _) => unreachable!("the workload does not start {request:?}"),
         };
-        if !matches!(step.request, Request::Read { query: Query::Changes { .. }, .. }) {
+        if !matches!(step.request, Request::Read { query: Query::Watch(_) | Query::Changes { .. }, .. }) {
             self.start_times.insert(started.request_id, context.environment.get_time());
         }
         self.pending.insert(started.request_id, (step, expectation));
