@@ -27,6 +27,7 @@ The replaced simulation tests keep their limits.
 |---|---|---|---|
 | A candidate whose reads fail after a slow period | 2,000 | 0.32 s | 9 s |
 | A leader without the tables among sporadic stalls | 2,000 | 5.6 s; p99 0.88 s | 9 s |
+| A slow leader among sporadic delays | 600 | Replaced in all | 41 s |
 | Overlapping faults | 1,000, from 1000 | 3.26 s | 3.5 s |
 | A takeover with a random fault of one survivor | 400 | 0.74 s | 2 s |
 
@@ -48,7 +49,7 @@ Seed 1843 of the overlapping faults now passes, but the draws have moved and its
 - The retry during an outage first sent each new oldest slot again: 218 PUTs instead of 75.
 - With GETs of 4 s on every route, reads were refused for good. The refusal cancelled the GET whose answer would have ended the silence, and only the probes had measured such a store. One refused read now runs on, and the silence counts from twice the latest latency.
   The simulation does not refuse reads in the driver, so only the command line's tests showed it, after the change had landed.
-- Four tests of the command line expected a node to lose the store while a peer had it, or to be unready until a probe had measured it. They now fail the peer's requests too, or expect readiness.
+- Four tests of the command line expected a node to lose the store while a peer had it, or to be unready until a probe had measured it. They now fail the peer's requests too, or expect readiness. That of the purge therefore accepts either node in its error.
 
 ## The second reading
 

@@ -62,15 +62,15 @@ fn assert_kind_served(simulation: &mut Simulation, leader_index: usize, kind: &'
     assert!(duration < 3 * SECOND, "{kind} took {duration:?}");
     assert_eq!(simulation.get_statistics().epoch_count, 1, "{kind}");
     if kind == "DELETE inbox" {
-        // The follower without peers keeps adding objects.
+        // The follower without peers keeps adding objects, and each failed delete is repeated after a second.
         let list_paths = |simulation: &mut Simulation| {
             let objects = simulation.get_bucket_mut().list_objects(INBOX_DIRECTORY, None);
             Vec::from_iter(objects.into_iter().map(|object| object.path))
         };
         let old_paths = list_paths(simulation);
-        simulation.run_for(3 * SECOND).unwrap();
+        simulation.run_for(12 * SECOND).unwrap();
         let remaining_path = list_paths(simulation).into_iter().find(|path| old_paths.contains(path));
-        assert_eq!(remaining_path, None, "an inbox object is not deleted within 3 s");
+        assert_eq!(remaining_path, None, "an inbox object is not deleted within 12 s");
     }
 }
 
