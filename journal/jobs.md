@@ -30,7 +30,11 @@ at a load average near 55. The generator's own lag had a p99 of 73 and 96 ms.
 | Unbounded | 58 / 2,507 | 2,599 | 907 |
 | **A window that follows the delay** | 57 / 509 | 585 | 0 |
 
-So a job still delays holds on a link that it fills. A run of 40 s without the window did not finish within 120 s, and was not traced.
+So a job still delays holds on a link that it fills. Two more runs without the window had a hold p99 of 1,456 and 2,215, so the window's figure rests on one run:
+both of its repeats exceeded their limit of 110 s and printed nothing. So did four other runs, two of them without the window and three on free links.
+In the one that was traced, the nodes had stopped, and the benchmark's copy of the log spent 98% of its time in `LogTail::find_batch_after` and `is_epoch_proven`.
+
+On free links at 20,000 writes/s of 4 kB, a checkpoint was published about every 2 s with and without the window. Neither that nor growth with the number of nodes has been measured on an idle machine.
 
 A fixed window cannot serve both 25 MB/s and 3 GB/s. A fixed minimum rate would pin a slow store to the smallest window, so the smallest window measures the baselines again.
 The first moving mean started at its first sample, and the window then failed its unit test with 20 kB reads on a fast link. It now starts as a plain mean.
