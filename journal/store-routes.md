@@ -33,6 +33,13 @@ The replaced simulation tests keep their limits.
 
 Seed 1843 of the overlapping faults now passes, but the draws have moved and its cause, a tolerance of 2 s, is unchanged. So that test may still fail at its earlier rate.
 
+The two new properties pass on their default seeds, but not on all others. None of these seeds was traced.
+
+| Property | Seeds | Failures |
+|---|---|---|
+| Every request takes under 2.5 s while one linked node is unaffected | 100 to 599; p99 0.89 s | Seeds 471 and 530 took 2.54 and 2.56 s, with half of some requests delayed by 2.5 s |
+| A fault of every node deposes nobody, and repeats stay in the budget | 100 to 499, stopped unfinished after 5 minutes | Seed 115 exceeded the budget by 11 of 939 repeats. Seed 352, in which reads of half of the names fail on every node, changed the leader once, and the callers sent 188,000 requests in 30 s |
+
 ## What differs from the first design
 
 | Change | Reason |
