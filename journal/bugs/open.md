@@ -11,5 +11,10 @@
 
 
 These tests can fail: [`.ci/upgrade`](starved-upgrade-refuses-old-clients.md), [`.ci/stores`](azurite-accepts-no-connections.md) and the audits on a machine without free CPU time.
-These simulation tests [fail on other seeds](../failover-limits.md): `overlapping_faults_stall...` (3 of 2,300), `slow_leader_is_replaced_among_sporadic_delays` (1 of 560),
-`candidate_whose_reads_fail_after_a_slow_period...` (5 of 300) and `leader_without_the_tables_is_replaced_among_sporadic_stalls` (1 of 300).
+The tests of the store routes [fail on a few other seeds](../store-routes.md). A failover stalls while no node can list the inbox.
+
+## Seeds that fail at `b66bfe37`, not traced
+
+- `SnapshotRead`: 140021666.
+- `Erasure`: 140003525 and 140041640.
+- `Progress`: 140002021, 140005797, 140007500, 140012685, 140017065, 140021752, 140023346, 140024136, 140033008, 140041060, 140044890, 140045461, 140054606, 140057789, 140058857, 140063405, 140090800, 140092273, 140094353, 140095591, 140098458.
