@@ -74,7 +74,14 @@ CASES: dict[str, tuple[str, str]] = {
     "scrapers": (f"{NATIONAL} --scale 0.1 --stored-rows 10000000 --scraper-rate 11000", f"{NATIONAL_FIELDS} scraper"),
     **{
         f"national-{fault}": (f"{NATIONAL} --fault {fault}", f"{FAILOVER} refused")
-        for fault in ("kill-leader", "kill-follower", "pause-leader", "drain-leader", "partial-store-failure", "kill-all")
+        for fault in (
+            "kill-leader",
+            "kill-follower",
+            "pause-leader",
+            "drain-leader",
+            "partial-store-failure",
+            "kill-all",
+        )
     },
     "tail": ("--storage-profile tail", ""),
     "s3": ("--storage-profile s3", ""),
