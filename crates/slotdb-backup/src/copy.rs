@@ -30,8 +30,9 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::lease::encode_lease_without_holder;
 use slotdb_history::read_recorded_slot;
+use slotdb_lsm::table::TABLE_DIRECTORY;
 
-use super::destination::{DATABASE_PATH, PREDECESSOR_PATH, create_object};
+use super::destination::{DATABASE_PATH, PREDECESSOR_PATH, create_object, put_and_read_object};
 use super::inbox::{CONCURRENT_INBOX_COPIES, InboxObject, Reservation, read_inbox, reserve_names};
 use super::legacy_clock::{add_time_lags, convert_legacy_clock, read_legacy_clock};
 use super::verify::{VerifiedObjects, verify_copy};
@@ -82,37 +83,33 @@ impl<'a> DatabaseCopy<'a> {
         destination: &'a ObjectClient,
         on_progress: &'a (dyn Fn(u64) + Sync),
     ) -> Result<Self, StorageError> {
-        let refuse = |path: &str| {
-            StorageError::InvalidArgument(format!("the destination is not empty: it has {path:?}; use a new prefix"))
-        };
-        // A provider's console creates a "folder" as an object that is named like the prefix itself. The objects of a
-        // probe can outlast it, and nothing reads them.
-        let is_content = |path: &str| !path.is_empty() && !is_probe_object(path);
-        let objects = destination.list_objects("", None).try_filter(|object| ready(is_content(&object.path)));
-        if let Some(object) = Box::pin(objects).try_next().await? {
-            return Err(refuse(&object.path));
-        }
+        require_empty_prefix(destination).await?;
+        Self::claim_prefix(source, destination, PutCondition::CreateOnly, DatabaseId(rand::random()), on_progress).await
+    }
+
+    /// Writes the marker of an unfinished copy over the floor that satisfies `floor_condition`. An earlier run that wrote
+    /// that floor then no longer owns `destination`.
+    pub async fn claim_prefix(
+        source: &'a ObjectClient,
+        destination: &'a ObjectClient,
+        floor_condition: PutCondition,
+        copy_id: DatabaseId,
+        on_progress: &'a (dyn Fn(u64) + Sync),
+    ) -> Result<Self, StorageError> {
         // A retried PUT reports a failed condition even if it landed, so a random position identifies this one.
         let checkpoint_position = Position(rand::random());
         let floor = Floor { checkpoint_number: INCOMPLETE_COPY, checkpoint_position, ..Floor::default() };
         let path = ObjectName::Floor.to_string();
-        let marker = create_object(destination, &path, floor.encode()).await?;
+        let marker = put_and_read_object(destination, &path, floor.encode(), floor_condition).await?;
         if marker.bytes != floor.encode() {
-            return Err(refuse(&path));
+            return Err(create_not_empty_error(&path));
         }
         // A node creates this object before it reads the floor, so it or this run sees the other. The marker
         // stays, since a DELETE could remove that node's floor; `read_floor` ignores it once the node has a log.
-        if destination.get_object(DATABASE_PATH).await?.is_some() {
-            return Err(refuse(DATABASE_PATH));
+        if read_id(destination).await?.is_some_and(|id| id != encode_object(ObjectKind::Database, &copy_id)) {
+            return Err(create_not_empty_error(DATABASE_PATH));
         }
-        Self::resume(
-            source,
-            destination,
-            PutCondition::IfMatch(marker.version),
-            DatabaseId(rand::random()),
-            on_progress,
-        )
-        .await
+        Self::resume(source, destination, PutCondition::IfMatch(marker.version), copy_id, on_progress).await
     }
 
     /// As [`Self::start`], for a `destination` that holds a finished copy whose floor satisfies `floor_condition`.
@@ -142,6 +139,13 @@ impl<'a> DatabaseCopy<'a> {
     pub async fn require_ownership(&self) -> Result<(), StorageError> {
         let is_owned = read_floor(self.destination).await?.1 == self.floor_condition;
         is_owned.then_some(()).ok_or_else(create_ownership_error)
+    }
+
+    /// Makes the tables that an interrupted run has written count as copied. They are read back like the others.
+    pub async fn adopt_tables(&self) -> Result<(), StorageError> {
+        let objects: Vec<_> = self.destination.list_objects(TABLE_DIRECTORY, None).try_collect().await?;
+        self.copied_paths.lock().extend(objects.into_iter().map(|object| object.path));
+        Ok(())
     }
 
     /// Copies the tables that are not here yet. The newest go first, since they are compacted and
@@ -291,6 +295,18 @@ impl<'a> DatabaseCopy<'a> {
         self.record_object(path.to_owned(), byte_count);
         Ok(true)
     }
+}
+
+pub(super) async fn require_empty_prefix(client: &ObjectClient) -> Result<(), StorageError> {
+    // A provider's console creates a "folder" as an object that is named like the prefix itself. The objects of a
+    // probe can outlast it, and nothing reads them.
+    let is_content = |path: &str| !path.is_empty() && !is_probe_object(path);
+    let objects = client.list_objects("", None).try_filter(|object| ready(is_content(&object.path)));
+    Box::pin(objects).try_next().await?.map_or(Ok(()), |object| Err(create_not_empty_error(&object.path)))
+}
+
+pub(super) fn create_not_empty_error(path: &str) -> StorageError {
+    StorageError::InvalidArgument(format!("the destination is not empty: it has {path:?}; use a new prefix"))
 }
 
 async fn read_id(client: &ObjectClient) -> Result<Option<Bytes>, StorageError> {

@@ -126,7 +126,17 @@ pub(super) async fn create_object(
     path: &str,
     bytes: Bytes,
 ) -> Result<StoredObject, StorageError> {
-    let error = match client.put_object(path, bytes, PutCondition::CreateOnly).await {
+    put_and_read_object(client, path, bytes, PutCondition::CreateOnly).await
+}
+
+/// Writes the object if `condition` holds, and returns what the store holds afterwards.
+pub(super) async fn put_and_read_object(
+    client: &ObjectClient,
+    path: &str,
+    bytes: Bytes,
+    condition: PutCondition,
+) -> Result<StoredObject, StorageError> {
+    let error = match client.put_object(path, bytes, condition).await {
         Ok(()) => StorageError::Missing { path: path.to_owned() },
         Err(error @ StorageError::ConditionFailed { .. }) => error,
         Err(error) => return Err(error),

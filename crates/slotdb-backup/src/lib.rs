@@ -28,7 +28,7 @@ pub use log::{LogEntry, scan_log};
 pub use log_goal::find_log_goal;
 pub use mirror::{
     complete_mirror, drain_inbox, list_unfolded_inserts, promote_database, read_mirror_setting, read_promotion,
-    seed_mirror,
+    reserve_mirror, seed_mirror,
 };
 pub use restore::{cut_over_database, restore_database};
 pub use seal::{check_sealable, seal_database, validate_seal};

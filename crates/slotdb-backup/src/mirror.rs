@@ -4,7 +4,7 @@ use std::future::ready;
 use std::time::Instant;
 
 use futures::TryStreamExt;
-use slotdb_checkpoint::{CheckpointBucket, StorageError, read_newest, require_floor};
+use slotdb_checkpoint::{INCOMPLETE_COPY, PurgeProgress, StorageError, read_floor, read_newest, require_floor};
 use slotdb_format::ids::{DatabaseId, NodeId, Position};
 use slotdb_format::log::LogPoint;
 use slotdb_format::model::{Intent, MirrorSetting, Operation, Query, QueryResult};
@@ -15,64 +15,96 @@ use slotdb_format::time::Timestamp;
 use slotdb_format::wire::MIRROR_SLOT_INTERVAL;
 use slotdb_history::UncopiedBatches;
 use slotdb_lsm::compaction::TreeConfig;
-use slotdb_mirror::{Promotion, find_promotion, finish_copy, promote_mirror, read_witness};
+use slotdb_mirror::{Promotion, create_witness, find_promotion, finish_copy, promote_mirror, read_witness};
 use slotdb_store::{HistoryScanner, ObjectClient, RETRY_TIMEOUT, StorageConfig, create_table_cache, start_engine};
 use slotdb_txn::{Catalog, State};
 
-use crate::copy::DatabaseCopy;
-use crate::destination::{read_copy_id, require_finished_copy};
+use crate::copy::{DatabaseCopy, create_not_empty_error, require_empty_prefix};
+use crate::destination::{DATABASE_PATH, read_copy_id, require_finished_copy};
 use crate::fallback::open_source;
 use crate::inbox::{list_inbox, read_objects};
 use crate::restore::write_state;
 use crate::scan::create_scanner;
 use crate::seal::close_direct_path;
 
-/// Writes the state of the database `primary_id` at `position`, the end of a committed batch, into the empty prefix
-/// `mirror`. Returns the mirror's id. If the prefix already holds a mirror of that database, it copies nothing.
+/// Creates the witnesses of a new mirror of the database `primary_id` in the empty prefixes `mirror` and `third_bucket`,
+/// which has its URL. Returns the mirror's id. It continues an earlier call with the same arguments.
+pub async fn reserve_mirror(
+    primary_id: DatabaseId,
+    mirror: &ObjectClient,
+    third_bucket: Option<(&str, &ObjectClient)>,
+) -> Result<DatabaseId, StorageError> {
+    let third_url = third_bucket.map(|(url, _)| url.to_owned());
+    let (mirror_id, status) = (DatabaseId(rand::random()), WitnessStatus::Attached);
+    let mut expected = Witness { primary_id, mirror_id, status, third_url };
+    if read_witness(mirror).await?.is_none() {
+        for client in [mirror].into_iter().chain(third_bucket.map(|(_, client)| client)) {
+            require_empty_prefix(client).await?;
+        }
+    }
+    let stored = create_witness(mirror, &expected).await?;
+    expected.mirror_id = stored.mirror_id;
+    if (stored.primary_id, stored.status) == (primary_id, status) && stored != expected {
+        let flag = stored.third_url.map_or("no --witness".to_owned(), |url| format!("--witness {url}"));
+        return Err(StorageError::InvalidArgument(format!("the mirror in this prefix was added with {flag}")));
+    }
+    match third_bucket {
+        _ if stored != expected => {}
+        Some((_, client)) if create_witness(client, &expected).await? != expected => {}
+        _ => return Ok(expected.mirror_id),
+    }
+    Err(create_not_empty_error(&ObjectName::Witness.to_string()))
+}
+
+/// Writes the state of `primary` at `position`, the end of a committed batch, into the prefix that [`reserve_mirror`] has
+/// given `mirror_id`. It keeps the tables of an interrupted call, and copies nothing after a finished one.
 pub async fn seed_mirror(
     primary: &ObjectClient,
-    primary_id: DatabaseId,
     position: Position,
-    mirror: &ObjectClient,
+    (mirror, mirror_id): (&ObjectClient, DatabaseId),
     on_progress: &(dyn Fn(u64) + Sync),
-) -> Result<DatabaseId, StorageError> {
-    if let Some((witness, _)) = read_witness(mirror).await?
-        && (witness.primary_id, witness.status) == (primary_id, WitnessStatus::Attached)
-    {
-        require_finished_copy(mirror).await?;
-        return read_copy_id(mirror).await;
+) -> Result<(), StorageError> {
+    let (floor, floor_condition) = read_floor(mirror).await?;
+    let is_resumed = floor_condition != PutCondition::CreateOnly;
+    if is_resumed && floor.checkpoint_number != INCOMPLETE_COPY {
+        return match read_copy_id(mirror).await? == mirror_id {
+            true => Ok(()),
+            false => Err(create_not_empty_error(DATABASE_PATH)),
+        };
     }
     require_floor(primary).await?;
     let point = Some(LogPoint::Position(position));
     let (primary, checkpoint) = &open_source(primary, point).await?;
-    let mut copy = DatabaseCopy::start(primary, mirror, on_progress).await?;
+    let mut copy = DatabaseCopy::claim_prefix(primary, mirror, floor_condition, mirror_id, on_progress).await?;
     copy.is_mirror = true;
-    let progress = checkpoint.record.history.purge;
+    copy.adopt_tables().await?;
+    // The tables of an interrupted call may have values that a purge has since erased, so the mirror repeats the purge.
+    let progress = if is_resumed { PurgeProgress::default() } else { checkpoint.record.history.purge };
     let attempt = |newest, choice| write_state(primary, mirror, newest, choice, point, progress, ready(Ok(&copy)));
     let (mut record, _) = checkpoint.run_attempts(primary, point, attempt).await?;
     record.engine.next_due_at = Some(record.cursor.head.time);
-    let (mirror_id, view) = (copy.copy_id, record.cursor.get_role().view);
-    let witness = Witness { primary_id, mirror_id, view, status: WitnessStatus::Attached };
-    copy.require_ownership().await?;
-    let path = ObjectName::Witness.to_string();
-    match mirror.put_object(&path, witness.encode(), PutCondition::CreateOnly).await {
-        // The retry of a PUT whose reply was lost fails its condition.
-        Err(_) if read_witness(mirror).await?.is_some_and(|(stored, _)| stored == witness) => {}
-        result => result?,
-    }
-    Ok(copy.finish(record).await?.database_id)
+    copy.finish(record).await.map(drop)
 }
 
 /// Promotes the mirror `mirror_id` unless it has been. Also returns the log time of the fork, while its history starts there.
 pub async fn promote_database(
-    mirror: &ObjectClient,
+    (mirror, third_bucket): (&ObjectClient, Option<&ObjectClient>),
     mirror_id: DatabaseId,
 ) -> Result<(Promotion, Option<Timestamp>), StorageError> {
     // An unfinished seed must not end its primary.
-    futures::try_join!(require_floor(mirror), require_finished_copy(mirror))?;
+    let problem = match futures::try_join!(require_floor(mirror), require_finished_copy(mirror), read_copy_id(mirror)) {
+        Ok(((), (), id)) if id == mirror_id => None,
+        Ok(((), (), id)) => Some(format!("the prefix holds database {id}, not mirror {mirror_id}")),
+        Err(StorageError::IncompleteCopy) => {
+            Some("the mirror's first copy is unfinished; `slotdb mirror add` on its primary continues it".to_owned())
+        }
+        Err(error) => return Err(error),
+    };
+    problem.map_or(Ok(()), |problem| Err(StorageError::InvalidArgument(problem)))?;
     let cache = create_table_cache(mirror.clone(), &StorageConfig::default());
     let create_engine = || start_engine(cache.clone(), TreeConfig::default());
-    let (promotion, record) = promote_mirror(mirror, mirror_id, create_engine, rand::random_range).await?;
+    let (promotion, record) =
+        promote_mirror((mirror, third_bucket), mirror_id, create_engine, rand::random_range).await?;
     Ok((
         promotion,
         Some(record.get_oldest_head()).filter(|head| head.position == promotion.start_position).map(|head| head.time),

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use slotdb_format::collections::HashSet;
 use slotdb_format::ids::Position;
-use slotdb_format::log::{CommittedBatch, LogCursor};
+use slotdb_format::log::{CommittedBatch, LogCursor, LogHead};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::compaction::TreeWriter;
-use slotdb_txn::SealedLayer;
+use slotdb_txn::{Catalog, SealedLayer};
 
 use crate::archive::ArchiveWriter;
 use crate::collect::CollectionProgress;
@@ -19,7 +19,7 @@ use crate::publish::{Publication, publish_record};
 use crate::purge::BaseJob;
 use crate::read::{Newest, read_newest};
 use crate::record::{CheckpointRecord, EngineState};
-use crate::retained::{PurgeStage, RetainedHistory};
+use crate::retained::{PurgeStage, RetainedCheckpoint, RetainedHistory};
 use crate::retention::Retention;
 
 /// An idle database collects known garbage after the minimum. Without any it still does so after the maximum: a
@@ -38,6 +38,8 @@ pub struct Checkpointer {
     pub collected: CollectionProgress,
     /// The next checkpoint archives it, unless another has done so.
     pub slot_step: Option<SlotStep>,
+    /// Neither the retention nor a purge gives up the history after this position, which a mirror may need.
+    pub pinned_position: Option<Position>,
     flush_queue: FlushQueue,
     archive_writer: ArchiveWriter,
     retention: Retention,
@@ -65,6 +67,7 @@ impl Checkpointer {
             engine,
             collected: Default::default(),
             slot_step: None,
+            pinned_position: None,
             flush_queue: FlushQueue::new(JobConfig::default(), pool),
             archive_writer,
             retention,
@@ -114,7 +117,7 @@ impl Checkpointer {
         history.purge.restart_if_unhashed(&parent, &self.engine).await?;
         history.purge.observe_collection(self.collected.purge_position);
         history.purge.start_purge(catalog.get_purge_position(), self.failed_purge_position);
-        let history_ms = self.retention.get_history_ms(&catalog);
+        let history_ms = self.get_history_ms(&catalog, history.checkpoints.iter().copied(), cursor.head);
         let recent = self.retention.select_checkpoints(&mut history, cursor.head, history_ms);
 
         // The slots of this checkpoint's step stay until the next one, so that `parent` can replace it if it is damaged.
@@ -152,7 +155,9 @@ impl Checkpointer {
                         self.base_job = None;
                     }
                 }
-                Some(Ok(Some(base))) => base.install(&mut history, &in_use, parent.number.next()),
+                Some(Ok(Some(base))) if self.pinned_position.is_none_or(|pinned| pinned >= history.purge.position) => {
+                    base.install(&mut history, &in_use, parent.number.next())
+                }
                 _ => {}
             }
         }
@@ -171,7 +176,7 @@ impl Checkpointer {
             history,
         };
         // A base, and what its job leaves behind, hold old values until later checkpoints include or collect them.
-        let has_base_work = had_base_job || self.retention.find_base_time(&record, self.searched_time).is_some();
+        let has_base_work = had_base_job || self.find_base_time(&record).is_some();
         let work_due_at = has_base_work.then_some(cursor.head.time).or(record.engine.next_due_at);
         record.engine.next_due_at = Some(get_due_time(&record.history, work_due_at, cursor.head.time));
         publish_record(bucket, record, floor_condition).await
@@ -192,7 +197,7 @@ impl Checkpointer {
         if self.base_job.is_none() || has_no_base {
             let searched_time = self.base_job.take().filter(|_| base_result.is_ok()).and_then(|job| job.expiry_time);
             self.searched_time = searched_time.unwrap_or(self.searched_time);
-            let base_time = self.retention.find_base_time(record, self.searched_time);
+            let base_time = self.find_base_time(record);
             let started = BaseJob::start(bucket, record, base_time, &self.engine, &self.archive_writer).await;
             base_result = base_result.and(started.map(|job| self.base_job = job));
         }
@@ -200,6 +205,26 @@ impl Checkpointer {
             self.failed_purge_position = Some(record.history.purge.position);
         }
         compaction_result.and(base_result)
+    }
+
+    /// The retention at `head`, extended to the last of `checkpoints` from which the log reaches the pinned position.
+    fn get_history_ms(
+        &self,
+        catalog: &Catalog,
+        checkpoints: impl Iterator<Item = RetainedCheckpoint>,
+        head: LogHead,
+    ) -> u64 {
+        let pinned_ms = self.pinned_position.filter(|pinned| *pinned < head.position).map_or(0, |pinned| {
+            let heads = checkpoints.map(|checkpoint| checkpoint.cursor.head);
+            let start = heads.take_while(|start| start.position <= pinned).last().unwrap_or_default();
+            head.time.0.saturating_sub(start.time.0) + 1
+        });
+        self.retention.get_history_ms(catalog).max(pinned_ms)
+    }
+
+    fn find_base_time(&self, record: &CheckpointRecord) -> Option<Timestamp> {
+        let history_ms = self.get_history_ms(&record.catalog, record.iter_retained(), record.cursor.head);
+        self.retention.find_base_time(record, history_ms, self.searched_time)
     }
 
     /// Returns once the job that writes a base has ended, if there is one.

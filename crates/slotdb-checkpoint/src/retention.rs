@@ -88,8 +88,12 @@ impl Retention {
     /// The time at which the history of `record` needs a new first checkpoint, if it does. A purge, an upgrade or a
     /// longer retention may have dropped those at which it could start, and an outage may have prevented them.
     /// The log has no entry after the first checkpoint up to `searched_time`.
-    pub(crate) fn find_base_time(&self, record: &CheckpointRecord, searched_time: Timestamp) -> Option<Timestamp> {
-        let history_ms = self.get_history_ms(&record.catalog);
+    pub(crate) fn find_base_time(
+        &self,
+        record: &CheckpointRecord,
+        history_ms: u64,
+        searched_time: Timestamp,
+    ) -> Option<Timestamp> {
         let (interval_ms, start_ms) =
             (history_ms / MIN_INTERVAL_COUNT, record.cursor.head.time.0.checked_sub(history_ms)?);
         let (first, second) = (record.history.checkpoints.first()?, record.iter_retained().nth(1)?);

@@ -214,6 +214,10 @@ pub enum PlantedBug {
     /// The witness is replaced without its `If-Match`.
     WitnessOverwritten,
     PromoteWithoutWitness,
+    /// A promoter raises only the witness in the mirror's prefix.
+    PromoteWithoutThirdWitness,
+    /// The retention and a purge give up history that the mirror lacks.
+    HistoryExpiresBeforeMirror,
     /// A node serves after its start or a pause without having read the witness.
     ServeBeforeWitnessRead,
     /// A batch counts as mirrored once its slot has started.

@@ -98,12 +98,20 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
     /// Reads the witness first, so that it does not compete with a promoter.
     async fn take_over(&self, node_id: NodeId) -> Result<TakeoverResult<B>, StorageError> {
         let CopyTask { mirror, mirror_id, .. } = &self.task;
-        let (witness, newest) = futures::try_join!(read_witness(mirror), read_newest(mirror))?;
-        let is_attached = witness
+        let (witness, newest) = futures::join!(read_witness(mirror), read_newest(mirror));
+        let is_attached = witness?
             .is_some_and(|(witness, _)| witness.mirror_id == *mirror_id && witness.status == WitnessStatus::Attached);
         if !is_attached && !is_planted(PlantedBug::MirrorCopyIgnoresView) {
             return Err(StorageError::InvalidArgument("the mirror has been promoted, removed or deleted".to_owned()));
         }
+        let newest = match newest {
+            Ok(newest) if newest.record.cursor.epoch.is_some() => newest,
+            Ok(_) | Err(StorageError::IncompleteCopy) => {
+                let cause = "the first copy of the database is unfinished; `slotdb mirror add` continues it";
+                return Err(StorageError::InvalidArgument(cause.to_owned()));
+            }
+            Err(error) => return Err(error),
+        };
         let known_cursor =
             self.progress.lock().cursor.filter(|known| known.resume_slot > newest.record.cursor.resume_slot);
         let cursor = known_cursor.unwrap_or(newest.record.cursor);
@@ -152,13 +160,7 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
                     }
                 }
                 Err(error) => {
-                    self.report_error(Some(match error {
-                        StorageError::NotRetained { oldest_position } => format!(
-                            "the mirror is behind the primary's history, which starts at position {oldest_position}; \
-                             remove it, and add one in a new prefix"
-                        ),
-                        error => format!("cannot read the primary's log: {error}"),
-                    }));
+                    self.report_error(Some(format!("cannot read the primary's log: {error}")));
                     primary.start_timer(RENEWAL_INTERVAL).await;
                 }
             }

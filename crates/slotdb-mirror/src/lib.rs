@@ -14,4 +14,4 @@ pub use epoch::MirrorBucket;
 pub use history::{create_seed_cursor, draw_start_position, restart_history};
 pub use promotion::{Promotion, find_promotion, promote_mirror};
 pub use source::BatchQueue;
-pub use witness::{check_witness, detach_mirror, read_witness};
+pub use witness::{check_witness, create_witness, detach_mirror, read_witness};

@@ -40,15 +40,16 @@ pub fn find_promotion(record: &CheckpointRecord) -> Option<Promotion> {
 }
 
 /// Promotes the mirror `mirror_id` unless it has been. Also returns its newest checkpoint.
-/// `create_engine` gives an engine on `mirror`, and `draw_integer` a random element of its argument.
+/// `third_bucket` is the prefix that the mirror's witness names. `create_engine` gives an engine on `mirror`, and `draw_integer` a random element of its argument.
 pub async fn promote_mirror<B: MirrorBucket>(
-    mirror: &B,
+    (mirror, third_bucket): (&B, Option<&B>),
     mirror_id: DatabaseId,
     create_engine: impl Fn() -> Result<Engine, StorageError>,
     mut draw_integer: impl FnMut(RangeInclusive<u64>) -> u64,
 ) -> Result<(Promotion, CheckpointRecord), StorageError> {
-    if !is_planted(PlantedBug::PromoteWithoutWitness) {
-        raise_witness(mirror, mirror_id, WitnessStatus::Promoted).await?;
+    let third_bucket = third_bucket.filter(|_| !is_planted(PlantedBug::PromoteWithoutThirdWitness));
+    for bucket in third_bucket.into_iter().chain([mirror]).filter(|_| !is_planted(PlantedBug::PromoteWithoutWitness)) {
+        raise_witness(bucket, mirror_id, WitnessStatus::Promoted).await?;
     }
     let mut log_end = None;
     for _ in 0..MAX_ATTEMPTS {

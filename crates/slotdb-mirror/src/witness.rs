@@ -35,9 +35,21 @@ pub async fn check_witness(
     WitnessReading::Foreign(cause)
 }
 
-/// Records that the mirror `mirror_id` must not be promoted. Fails if it has been.
-pub async fn detach_mirror(mirror: &impl CheckpointBucket, mirror_id: DatabaseId) -> Result<(), StorageError> {
-    raise_witness(mirror, mirror_id, WitnessStatus::Detached).await.map(drop)
+/// Creates `witness` in `bucket`, unless that has a witness. Returns the one that it has afterwards.
+pub async fn create_witness(bucket: &impl CheckpointBucket, witness: &Witness) -> Result<Witness, StorageError> {
+    let path = ObjectName::Witness.to_string();
+    let result = bucket.put_object(&path, witness.encode(), PutCondition::CreateOnly).await;
+    // The retry of a PUT whose reply was lost fails its condition.
+    match read_witness(bucket).await? {
+        Some((stored, _)) => Ok(stored),
+        None => result.and(Err(StorageError::Missing { path })),
+    }
+}
+
+/// Records that the mirror `mirror_id` must not be promoted. Fails if it has been. `bucket` is the third bucket if the
+/// mirror has one.
+pub async fn detach_mirror(bucket: &impl CheckpointBucket, mirror_id: DatabaseId) -> Result<(), StorageError> {
+    raise_witness(bucket, mirror_id, WitnessStatus::Detached).await.map(drop)
 }
 
 /// Changes the status from `Attached` to `status`, unless it has that.
@@ -54,8 +66,7 @@ pub(crate) async fn raise_witness(
             Some((witness @ Witness { status: WitnessStatus::Attached, .. }, version)) => {
                 // No other process has changed the witness, so the store has rejected the last attempt.
                 put_result.take().transpose()?;
-                let raised =
-                    Witness { view: witness.view + u32::from(status == WitnessStatus::Promoted), status, ..witness };
+                let raised = Witness { status, ..witness };
                 let condition = if is_planted(PlantedBug::WitnessOverwritten) {
                     PutCondition::Overwrite
                 } else {
@@ -67,7 +78,7 @@ pub(crate) async fn raise_witness(
             }
             Some((Witness { status: WitnessStatus::Promoted, .. }, _)) => "the mirror has been promoted",
             Some(_) => "the mirror has been removed from its primary; `slotdb restore` makes a database from it",
-            None => "the prefix does not hold that mirror",
+            None => "the prefix has no witness of that mirror",
         };
         return Err(StorageError::InvalidArgument(problem.to_owned()));
     }

@@ -7,7 +7,7 @@ use slotdb_format::ids::{DatabaseId, NodeId, Position};
 use slotdb_format::log::{DatabaseSeal, LogCursor};
 use slotdb_format::model::{MirrorSetting, MirrorStatus, QueryResult, ReadResponse};
 use slotdb_format::stored::lease::RENEWAL_INTERVAL;
-use slotdb_format::stored::witness::WitnessReading;
+use slotdb_format::stored::witness::{WitnessLocation, WitnessReading};
 use slotdb_format::wire::MirrorProgress;
 use slotdb_mirror::{BatchQueue, CopyTask, check_witness, run_copy};
 use slotdb_store::{Bucket, ObjectClient};
@@ -23,7 +23,8 @@ const QUEUE_BACKLOG_FACTOR: usize = 2;
 /// It is opened on first use, and again after a failure.
 struct MirrorClient {
     setting: MirrorSetting,
-    opened: OnceCell<(Bucket, ObjectClient)>,
+    /// For each [`WitnessLocation`].
+    opened: [OnceCell<(Bucket, ObjectClient)>; 2],
 }
 
 #[derive(Default)]
@@ -37,14 +38,14 @@ impl MirrorTasks {
     pub fn handle_output(&mut self, context: &Arc<Context>, output: MirrorOutput) {
         let (runtime, task_context) = (&context.runtimes.background, context.clone());
         match output {
-            MirrorOutput::ReadWitness { setting, sent_at } => {
+            MirrorOutput::ReadWitness { setting, location, sent_at } => {
                 let (mirror_id, client) = (setting.mirror_id, self.get_client(setting));
                 context.spawn_essential_task(runtime, "witness", async move {
-                    let reading = match client.open_bucket(&task_context).await {
+                    let reading = match client.open_bucket(&task_context, location).await {
                         Ok((_, mirror)) => check_witness(mirror, task_context.identity.database_id, mirror_id).await,
                         Err(error) => WitnessReading::Unavailable(error),
                     };
-                    send_input(&task_context, MirrorInput::Witness { mirror_id, sent_at, reading });
+                    send_input(&task_context, MirrorInput::Witness { mirror_id, location, sent_at, reading });
                 });
             }
             MirrorOutput::StartCopy { setting, cursor, position } => {
@@ -71,22 +72,32 @@ impl MirrorTasks {
 
     fn get_client(&mut self, setting: MirrorSetting) -> Arc<MirrorClient> {
         self.client.take_if(|client| client.setting.mirror_id != setting.mirror_id);
-        self.client.get_or_insert_with(|| Arc::new(MirrorClient { setting, opened: OnceCell::new() })).clone()
+        self.client.get_or_insert_with(|| Arc::new(MirrorClient { setting, opened: Default::default() })).clone()
     }
 }
 
 impl MirrorClient {
-    async fn open_bucket(&self, context: &Arc<Context>) -> Result<&(Bucket, ObjectClient), String> {
+    async fn open_bucket(
+        &self,
+        context: &Arc<Context>,
+        location: WitnessLocation,
+    ) -> Result<&(Bucket, ObjectClient), String> {
         let open = async || {
-            let (context, url) = (context.clone(), self.setting.url.clone());
+            let (context, setting) = (context.clone(), self.setting.clone());
             // Loading the system's root certificates blocks for tens of milliseconds.
-            let open = move || Bucket::open_mirror(context.options.bucket.get_options(), &url, &context.options.mirror);
+            let open = move || {
+                let (options, access) = (context.options.bucket.get_options(), &context.options.mirror);
+                match setting.witness_url.filter(|_| location == WitnessLocation::ThirdBucket) {
+                    Some(url) => Bucket::open_witness(options, &url, access),
+                    None => Bucket::open_mirror(options, &setting.url, access),
+                }
+            };
             let bucket = tokio::task::spawn_blocking(open).await.map_err(|error| error.to_string())?;
             let bucket = bucket.map_err(|error| error.to_string())?;
             let client = ObjectClient::from_bucket(&bucket);
             Ok((bucket, client))
         };
-        self.opened.get_or_try_init(open).await
+        self.opened[location as usize].get_or_try_init(open).await
     }
 }
 
@@ -98,7 +109,7 @@ async fn copy_log(context: Arc<Context>, client: Arc<MirrorClient>, queue: Batch
     let (mirror_id, on_progress) =
         (client.setting.mirror_id, |progress| send_input(&context, MirrorInput::Progress(progress)));
     let open = async || {
-        let (bucket, mirror) = client.open_bucket(&context).await?;
+        let (bucket, mirror) = client.open_bucket(&context, WitnessLocation::Mirror).await?;
         bucket.select_checksum().await.map(|_| mirror.clone()).map_err(|error| error.to_string())
     };
     let mirror = loop {

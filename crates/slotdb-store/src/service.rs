@@ -67,6 +67,7 @@ struct Shared {
     is_reload_requested: AtomicBool,
     applied_position: AtomicU64,
     pending_layers: Mutex<Vec<Arc<SealedLayer>>>,
+    pinned_position: Mutex<Option<Position>>,
     /// Has the same layers, for a checkpoint that is being written.
     mailbox: Arc<LayerMailbox>,
     write_requested: Notify,
@@ -104,6 +105,7 @@ impl CheckpointService {
             is_reload_requested: AtomicBool::new(false),
             applied_position: AtomicU64::new(u64::MAX),
             pending_layers: Mutex::default(),
+            pinned_position: Mutex::default(),
             mailbox: Arc::default(),
             write_requested: Notify::new(),
             collected: watch::Sender::default(),
@@ -129,6 +131,11 @@ impl CheckpointService {
         *self.shared.pending_layers.lock() = layers.clone();
         self.shared.mailbox.offer_layers(layers);
         self.shared.write_requested.notify_one();
+    }
+
+    /// Sets [`Checkpointer::pinned_position`]. Call it before [`Self::write_checkpoint`].
+    pub fn pin_history(&self, position: Option<Position>) {
+        *self.shared.pinned_position.lock() = position;
     }
 
     pub fn get_jobs(&self) -> &Arc<JobService> {
@@ -332,6 +339,7 @@ async fn write_checkpoints(
         }
         let layers = std::mem::take(&mut *shared.pending_layers.lock());
         checkpointer.collected = *shared.collected.borrow();
+        checkpointer.pinned_position = *shared.pinned_position.lock();
         let result = checkpointer.write_checkpoint(&shared.client, &layers).await;
         drop(layers);
         shared.poll_requested.notify_one();

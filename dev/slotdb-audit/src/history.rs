@@ -39,6 +39,7 @@ pub struct History {
     /// The writer ids that the client of `--burst-writes` used.
     pub burst_writer_id_count: u64,
     pub backups: Vec<Backup>,
+    pub promotion: Option<Promotion>,
     /// Events that show what the run covered, by name.
     pub counts: BTreeMap<String, u64>,
     /// Node panics and exits that the recorder did not cause, and requests that failed after all faults ended.
@@ -120,6 +121,18 @@ pub struct Backup {
     pub position: Position,
     /// The keys of `ORDERS` after the restored inbox was folded.
     pub order_keys: BTreeSet<Key>,
+}
+
+/// The promotion of an asynchronous mirror, whose rows at `fork_position` are among the reads.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Promotion {
+    pub fork_position: Position,
+    /// The highest for which `wait_until_mirrored` has returned.
+    pub confirmed_position: Position,
+    /// The verdicts that `slotdb lost-writes` lists.
+    pub lost_positions: BTreeSet<Position>,
+    /// A node of the old primary that started after the promotion has decided a write.
+    pub has_old_primary_answered: bool,
 }
 
 /// One result of a watch on a whole table.

@@ -17,13 +17,15 @@ use slotdb_store::{ObjectClient, StorageError};
 use super::Source;
 use super::log::{describe_entry, format_entry};
 use crate::data::output::{Incomplete, Printer, escape_controls, format_key, format_time, format_value};
-use crate::mirror::MirrorAccessArgs;
+use crate::mirror::{MirrorAccessArgs, WitnessAccessArgs};
 
 #[derive(clap::Args)]
 pub struct PromoteArgs {
     /// Give up the primary's writes that the mirror lacks. The mirror is asynchronous, so there may always be some.
     #[arg(long)]
     accept_loss: bool,
+    #[command(flatten)]
+    access: WitnessAccessArgs,
 }
 
 #[derive(clap::Args)]
@@ -56,11 +58,19 @@ pub async fn run_promote(args: PromoteArgs, source: &Source, printer: &mut Print
         witness.primary_id
     );
     source.bucket.select_checksum().await.with_context(|| format!("cannot write to {url}"))?;
+    let mut third_bucket = None;
+    if let Some(url) = &witness.third_url {
+        let bucket = args.access.open_bucket(&source.args.to_options(), url)?;
+        bucket.select_checksum().await.with_context(|| format!("cannot write to the witness {url}"))?;
+        third_bucket = Some(ObjectClient::from_bucket(&bucket));
+    }
     let (Promotion { fork_position, start_position }, fork_time) =
-        promote_database(&source.client, witness.mirror_id).await.map_err(|error| match error {
-            StorageError::InvalidArgument(_) | StorageError::IncompleteCopy => anyhow::Error::from(error),
-            error => Incomplete::new(&error.into(), "the promotion may have begun; run the command again").into(),
-        })?;
+        promote_database((&source.client, third_bucket.as_ref()), witness.mirror_id).await.map_err(
+            |error| match error {
+                StorageError::InvalidArgument(_) => anyhow::Error::from(error),
+                error => Incomplete::new(&error.into(), "the promotion may have begun; run the command again").into(),
+            },
+        )?;
     let database_id = witness.mirror_id.to_string();
     let result = json!({
         "database_id": database_id, "fork_position": fork_position, "fork_time_ms": fork_time, "start_position": start_position,

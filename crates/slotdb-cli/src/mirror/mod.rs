@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
-use slotdb::model::{MirrorSetting, MirrorStatus, PrimaryStatus};
+use slotdb::model::{MirrorSetting, MirrorStatus, PrimaryStatus, Query};
 use slotdb::{Database, Error};
-use slotdb_backup::seed_mirror;
+use slotdb_backup::{reserve_mirror, seed_mirror};
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_mirror::detach_mirror;
 use slotdb_store::{BucketOptions, ObjectClient, RETRY_TIMEOUT};
 
-pub use self::access::MirrorAccessArgs;
+pub use self::access::{MirrorAccessArgs, WitnessAccessArgs};
 pub use self::status::wait_for_mirror_erasure;
 use crate::bucket_args::BucketArgs;
 use crate::data::Invocation;
@@ -36,9 +36,13 @@ pub enum MirrorCommand {
 
 #[derive(clap::Args)]
 pub struct AddArgs {
-    /// An empty prefix in a bucket of another region.
+    /// An empty prefix in a bucket of another region, or that of an interrupted run.
     #[arg(value_name = "URL")]
     url: String,
+    /// An empty prefix in a bucket of a third region. Nodes that restart then serve while the mirror is unreachable, and a
+    /// promotion needs both buckets.
+    #[arg(long, value_name = "URL")]
+    witness: Option<String>,
     #[command(flatten)]
     bucket: BucketArgs,
     #[command(flatten)]
@@ -58,7 +62,7 @@ pub struct SetArgs {
 
 #[derive(clap::Args)]
 pub struct RemoveArgs {
-    /// Do not mark the mirror as removed, because its bucket is lost. That mirror must never be promoted.
+    /// Do not mark the mirror as removed, because its witness is lost. That mirror must never be promoted.
     #[arg(long)]
     force: bool,
     /// The default of --mirror-endpoint.
@@ -88,15 +92,27 @@ async fn require_mirror(database: &Database) -> anyhow::Result<PrimaryStatus> {
     }
 }
 
-/// It may be run again after an interruption, once the seed is complete.
+/// Whether one of the two prefixes is inside the other.
+fn is_overlapping(left: &str, right: &str) -> bool {
+    let [left, right] = [left, right].map(|url| format!("{}/", url.trim_end_matches('/')));
+    left.starts_with(&right) || right.starts_with(&left)
+}
+
+/// The setting is logged before the first copy, so that the primary keeps the history which that copy needs. Each step
+/// continues after an interruption.
 async fn add_mirror(args: AddArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
-    let url = args.url;
-    let nested_path = url.trim_end_matches('/').strip_prefix(args.bucket.bucket.trim_end_matches('/'));
-    ensure!(nested_path.is_none_or(|path| !path.starts_with('/')), "{url} is inside the database's own prefix");
+    let (url, own_url) = (args.url, &args.bucket.bucket);
+    // Servers of two providers may have the same URL.
+    ensure!(url == *own_url || !is_overlapping(&url, own_url), "{url} overlaps the database's own prefix");
+    for (witness_url, other_url) in args.witness.iter().flat_map(|witness| [(witness, &url), (witness, own_url)]) {
+        ensure!(!is_overlapping(witness_url, other_url), "the witness {witness_url} overlaps {other_url}");
+    }
+    let third_bucket = args.witness.as_ref().map(|url| args.access.open_witness(&args.bucket.to_options(), url));
+    let third_bucket = third_bucket.transpose()?;
     let (bucket, mirror) = (args.bucket.open_bucket()?, args.access.open_bucket(&args.bucket.to_options(), &url)?);
-    let max_lag_ms = match database.get_mirror_status().await? {
+    let current = match database.get_mirror_status().await? {
         MirrorStatus::Absent => None,
-        MirrorStatus::Primary(status) if status.setting.url == url => status.setting.max_lag_ms,
+        MirrorStatus::Primary(status) if status.setting.url == url => Some(status.setting),
         MirrorStatus::Primary(status) => bail!("the database has the mirror {}; remove it first", status.setting.url),
         MirrorStatus::Mirror { .. } => {
             bail!("the node serves a mirror, which cannot have a mirror before its promotion")
@@ -110,16 +126,30 @@ async fn add_mirror(args: AddArgs, database: &Database, printer: &mut Printer) -
     let primary_id = require_database(&bucket, Some(node.database_id.parse()?))
         .await
         .context("the nodes serve another database than --bucket")?;
-    MirrorSetting { url: url.clone(), mirror_id: primary_id, max_lag_ms }.validate()?;
+    let setting =
+        MirrorSetting { url: url.clone(), mirror_id: primary_id, max_lag_ms: None, witness_url: args.witness };
+    setting.validate()?;
     mirror.check_requirements().await.context("cannot use the mirror's bucket")?;
-    let (primary, client, progress) =
-        (ObjectClient::from_bucket(&bucket), ObjectClient::from_bucket(&mirror), create_progress_bar()?);
+    if let Some(bucket) = &third_bucket {
+        bucket.check_requirements().await.context("cannot use the bucket of --witness")?;
+    }
+    let (primary, mirror) = (ObjectClient::from_bucket(&bucket), ObjectClient::from_bucket(&mirror));
+    let third_bucket = third_bucket.as_ref().map(ObjectClient::from_bucket);
     let mirror_id =
-        seed_mirror(&primary, primary_id, node.position, &client, &|count| progress.set_position(count)).await;
+        reserve_mirror(primary_id, &mirror, setting.witness_url.as_deref().zip(third_bucket.as_ref())).await?;
+    if current.is_none_or(|current| current.mirror_id != mirror_id) {
+        database.set_mirror(mirror_id, true, Some(MirrorSetting { mirror_id, ..setting })).await?;
+    }
+    // That of a read is the end of a batch, unlike that of a verdict.
+    let position = database.query(Query::Mirror { position: None }).await?.position;
+    let progress = create_progress_bar()?;
+    let result = seed_mirror(&primary, position, (&mirror, mirror_id), &|count| progress.set_position(count)).await;
     progress.finish_and_clear();
-    let mirror_id = mirror_id?;
-    let position =
-        database.set_mirror(mirror_id, true, Some(MirrorSetting { url: url.clone(), mirror_id, max_lag_ms })).await?;
+    result.map_err(|error| {
+        let advice =
+            "the mirror is set, but its first copy is unfinished; run the command again, or `slotdb mirror remove`";
+        Incomplete::new(&error.into(), advice)
+    })?;
     wait_for_catch_up(database, position).await.map_err(|error| {
         let advice = "the mirror is set, but has not caught up; give every node access to its bucket, or run `slotdb mirror remove`";
         Incomplete::new(&error, advice)
@@ -158,16 +188,20 @@ async fn set_max_lag(args: SetArgs, database: &Database, printer: &mut Printer) 
 }
 
 async fn remove_mirror(args: RemoveArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
-    let MirrorSetting { url, mirror_id, .. } = require_mirror(database).await?.setting;
+    let MirrorSetting { url, mirror_id, witness_url, .. } = require_mirror(database).await?.setting;
     if !args.force {
-        let mirror =
-            args.access.open_bucket(&BucketOptions { endpoint: args.endpoint, ..BucketOptions::new(&url) }, &url)?;
+        let options = BucketOptions { endpoint: args.endpoint, ..BucketOptions::new(&url) };
+        let bucket = match &witness_url {
+            Some(witness_url) => args.access.open_witness(&options, witness_url)?,
+            None => args.access.open_bucket(&options, &url)?,
+        };
         let detach = async {
-            mirror.select_checksum().await?;
-            anyhow::Ok(detach_mirror(&ObjectClient::from_bucket(&mirror), mirror_id).await?)
+            bucket.select_checksum().await?;
+            anyhow::Ok(detach_mirror(&ObjectClient::from_bucket(&bucket), mirror_id).await?)
         };
         detach.await.with_context(|| {
-            format!("cannot mark {url} as removed; if it is lost and was not promoted, use --force")
+            let witness_url = witness_url.as_ref().unwrap_or(&url);
+            format!("cannot mark the mirror as removed in {witness_url}; if that is lost and the mirror was not promoted, use --force")
         })?;
     }
     let position = database.set_mirror(mirror_id, false, None).await?;

@@ -30,6 +30,7 @@ fn describe_status(status: &MirrorStatus) -> String {
                     "mirror: {}, {lag_ms} ms behind, at position {mirrored_position} (checkpoint {checkpoint_position})",
                     setting.url
                 )),
+                setting.witness_url.as_ref().map(|url| format!("witness: {url}")),
                 Some(describe_max_lag(setting.max_lag_ms)),
                 status.error.as_ref().map(|error| format!("mirror error: {error}")),
                 status

@@ -25,6 +25,13 @@ fn promises_hold_while_zones_are_lost() {
 }
 
 #[test]
+fn promises_hold_with_a_mirror_and_in_its_promotion() {
+    let report = check_run("--duration-s 12 --clients 8 --mirror async --segments");
+    assert!(report.check_counts.contains_key(&Promise::Mirror), "the mirror was not promoted:\n{report}");
+    assert!(report.event_counts.contains_key("mirrored_positions"), "no position was mirrored:\n{report}");
+}
+
+#[test]
 fn promises_hold_under_overload_through_every_interface() {
     let report = check_run(
         "--duration-s 8 --clients 4 --overload-writes 2000 --http-callers 2 --embedded --tls --backups 1 \

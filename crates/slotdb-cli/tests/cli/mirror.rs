@@ -5,6 +5,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use slotdb::{ConnectOptions, Database, Error, Position};
+use slotdb_checkpoint::{CheckpointBucket, read_newest};
 use slotdb_emulator::{Fault, FaultKind};
 
 use crate::history::{create_secret, read_objects};
@@ -345,4 +346,83 @@ fn mirror_has_the_values_of_segments() {
     drop(primary);
     regions.run_promote().expect_exit_code(0);
     assert_eq!(scan_values(&regions.start_mirror_node(), &["seats"]), json!([1, 2]));
+}
+
+#[test]
+fn restarted_cluster_serves_without_its_mirror_if_a_third_bucket_has_a_witness() {
+    const WITNESS: &str = "s3://third/witness";
+    let regions = Regions { east: Store::start(), west: Store::start() };
+    let node = regions.start_primary_node();
+    run_client(&node, &["create-table", "seats"]);
+    let add_mirror = |arguments: &[&str]| {
+        let mut command = create_command(&regions.east, &regions.west, LIVE, &["mirror", "add", MIRROR]);
+        Output::collect(command.args(arguments).env("SLOTDB_NODES", &node.addresses), b"")
+    };
+    add_mirror(&["--witness", &format!("{MIRROR}/witness")]).expect_error("overlaps");
+    add_mirror(&["--witness", WITNESS]).expect_exit_code(0);
+    add_mirror(&[]).expect_error(WITNESS);
+    drop(node);
+    regions.cut_off_mirror();
+    put_row(&regions.start_primary_node(), &["seats", "1", "10"]);
+
+    let promote = |endpoint: &str| {
+        regions.west.run_command(MIRROR, &["promote", "--accept-loss", "--witness-endpoint", endpoint])
+    };
+    promote(&regions.west.emulator.get_endpoint()).expect_error("no witness of that mirror");
+    promote(&regions.east.emulator.get_endpoint()).expect_exit_code(0);
+    let restarted = regions.start_primary_node();
+    wait_until("the restarted node reads of the promotion", || {
+        let output = put_briefly(&restarted, "2");
+        assert!(!output.stderr.is_empty(), "the old primary has accepted a write");
+        output.stderr.contains("sealed")
+    });
+}
+
+#[test]
+fn interrupted_add_continues_in_its_prefix() {
+    let regions = Regions { east: Store::start(), west: Store::start() };
+    let node = regions.start_primary_node();
+    run_client(&node, &["create-table", "seats"]);
+    regions.east.wait_for_checkpoint(&put_row(&node, &["seats", "1", "10"]));
+    let fault = Fault::new(FaultKind::Hang).with_key_substring("/checkpoints/");
+    regions.west.emulator.add_fault(fault).unwrap();
+    let mut command = create_command(&regions.east, &regions.west, LIVE, &["mirror", "add", MIRROR]);
+    let mut process = command.env("SLOTDB_NODES", &node.addresses).spawn().unwrap();
+    let mirror = regions.west.open_client(MIRROR);
+    wait_until("the first copy lacks only its checkpoint", || {
+        regions.west.runtime.block_on(mirror.get_object("database")).unwrap().is_some()
+    });
+    process.kill().and_then(|()| process.wait()).unwrap();
+    wait_until("the status names the unfinished copy", || {
+        get_status(&node)["error"].as_str().is_some_and(|error| error.contains("mirror add"))
+    });
+    regions.run_promote().expect_error("`slotdb mirror add` on its primary continues it");
+    put_row(&node, &["seats", "2", "20"]);
+
+    regions.west.emulator.clear_faults();
+    add_mirror(&regions.east, &regions.west, &node, [LIVE, MIRROR]).expect_exit_code(0);
+    regions.run_promote().expect_exit_code(0);
+    assert_eq!(scan_values(&regions.start_mirror_node(), &["seats"]), json!([10, 20]));
+    regions.west.run_command(MIRROR, &["verify"]).expect_exit_code(0);
+}
+
+#[test]
+fn mirror_catches_up_after_an_outage_that_is_longer_than_the_retention() {
+    let (regions, node) = Regions::start();
+    run_client(&node, &["set-retention", "--history-seconds", "5"]);
+    regions.cut_off_mirror();
+    let first_position = put_row(&node, &["seats", "2", "20"]);
+    let read_head = || regions.east.runtime.block_on(read_newest(&regions.east.client)).unwrap().record.cursor.head;
+    regions.east.wait_for_checkpoint(&first_position);
+    let expiry_time = read_head().time + Duration::from_secs(7);
+    wait_until("the retention has passed the first missing write", || {
+        put_row(&node, &["seats", "3", "30"]);
+        read_head().time > expiry_time
+    });
+    // The new process has the missing batches only in the bucket.
+    drop(node);
+    regions.west.emulator.clear_faults();
+    let node = regions.start_primary_node();
+    regions.wait_until_mirrored(&node, &put_row(&node, &["seats", "4", "40"]), 60).unwrap();
+    assert_eq!(scan_values(&regions.start_mirror_node(), &["seats", "--stale"]), json!([10, 20, 30, 40]));
 }

@@ -2,7 +2,7 @@
 use slotdb_format::ids::{DatabaseId, Position};
 use slotdb_format::log::{DatabaseSeal, LogCursor, SealedBatch};
 use slotdb_format::model::MirrorSetting;
-use slotdb_format::stored::witness::WitnessReading;
+use slotdb_format::stored::witness::{WitnessLocation, WitnessReading};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::MirrorProgress;
 
@@ -10,6 +10,7 @@ pub enum MirrorOutput {
     /// Answer it with [`MirrorInput::Witness`].
     ReadWitness {
         setting: MirrorSetting,
+        location: WitnessLocation,
         sent_at: Instant,
     },
     /// Start the copy task, in place of any other, and give its reports as [`MirrorInput::Progress`].
@@ -28,6 +29,6 @@ pub enum MirrorOutput {
 }
 
 pub enum MirrorInput {
-    Witness { mirror_id: DatabaseId, sent_at: Instant, reading: WitnessReading },
+    Witness { mirror_id: DatabaseId, location: WitnessLocation, sent_at: Instant, reading: WitnessReading },
     Progress(MirrorProgress),
 }

@@ -3,7 +3,7 @@ use slotdb_format::ids::Position;
 use slotdb_format::log::SealedBatch;
 use slotdb_format::model::{MirrorSetting, PrimaryStatus};
 use slotdb_format::stored::lease::RENEWAL_INTERVAL;
-use slotdb_format::stored::witness::{WitnessReading, WitnessStatus};
+use slotdb_format::stored::witness::{WitnessLocation, WitnessReading, WitnessStatus};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::{MIRROR_SLOT_INTERVAL, MirrorProgress};
 
@@ -18,8 +18,8 @@ const WAITING_REQUEST_FACTOR: u32 = 5;
 pub(crate) struct MirrorLink {
     pub setting: MirrorSetting,
     pub progress: MirrorProgress,
-    /// The latest answer, with the time of its request.
-    witness: Option<(Instant, WitnessReading)>,
+    /// For each [`WitnessLocation`], the latest answer, with the time of its request.
+    witnesses: [Option<(Instant, WitnessReading)>; 2],
     next_witness_read_at: Instant,
     progress_requested_at: Instant,
     /// When a leader last sent its progress.
@@ -35,7 +35,7 @@ impl MirrorLink {
         Self {
             progress: MirrorProgress { mirror_id: setting.mirror_id, ..MirrorProgress::default() },
             setting,
-            witness: None,
+            witnesses: [None, None],
             next_witness_read_at: Instant(0),
             progress_requested_at: Instant(0),
             reported_at: None,
@@ -47,14 +47,18 @@ impl MirrorLink {
     pub fn read_witness_if_due(&mut self, now: Instant, effects: &mut Effects) {
         if now >= self.next_witness_read_at {
             self.next_witness_read_at = now + RENEWAL_INTERVAL;
-            effects.push(Output::Mirror(MirrorOutput::ReadWitness { setting: self.setting.clone(), sent_at: now }));
+            let third_location = self.setting.witness_url.as_ref().map(|_| WitnessLocation::ThirdBucket);
+            for location in [WitnessLocation::Mirror].into_iter().chain(third_location) {
+                let setting = self.setting.clone();
+                effects.push(Output::Mirror(MirrorOutput::ReadWitness { setting, location, sent_at: now }));
+            }
         }
     }
 
-    pub fn record_witness(&mut self, sent_at: Instant, reading: WitnessReading) {
-        if self.witness.as_ref().is_none_or(|(previous_at, _)| *previous_at < sent_at) {
+    pub fn record_witness(&mut self, location: WitnessLocation, sent_at: Instant, reading: WitnessReading) {
+        if self.witnesses[location as usize].as_ref().is_none_or(|(previous_at, _)| *previous_at < sent_at) {
             let previous_error = self.find_witness_error();
-            self.witness = Some((sent_at, reading));
+            self.witnesses[location as usize] = Some((sent_at, reading));
             if let Some(error) = self.find_witness_error().filter(|error| Some(error) != previous_error.as_ref()) {
                 tracing::warn!(mirror = self.setting.url, "{error}");
             }
@@ -76,18 +80,22 @@ impl MirrorLink {
 
     /// Whether the prefix holds nothing that a promotion could use.
     fn is_mirror_gone(&self) -> bool {
-        matches!(self.witness, Some((_, WitnessReading::Foreign(_) | WitnessReading::Found(WitnessStatus::Detached))))
+        let detached = WitnessReading::Found(WitnessStatus::Detached);
+        matches!(self.witnesses[WitnessLocation::Mirror as usize], Some((_, WitnessReading::Foreign(_))))
+            || self.witnesses.iter().flatten().any(|(_, reading)| *reading == detached)
     }
 
     fn find_witness_error(&self) -> Option<String> {
-        let cause = match &self.witness.as_ref()?.1 {
-            WitnessReading::Foreign(cause) | WitnessReading::Unavailable(cause) => cause,
-            WitnessReading::Found(WitnessStatus::Detached) => {
-                "its removal has begun, and `slotdb mirror remove` completes it"
-            }
-            WitnessReading::Found(_) => return None,
-        };
-        Some(format!("cannot use the mirror: {cause}"))
+        self.witnesses.iter().zip(["the mirror", "the witness of the third bucket"]).find_map(|(witness, subject)| {
+            let cause = match &witness.as_ref()?.1 {
+                WitnessReading::Foreign(cause) | WitnessReading::Unavailable(cause) => cause,
+                WitnessReading::Found(WitnessStatus::Detached) => {
+                    "the mirror's removal has begun, and `slotdb mirror remove` completes it"
+                }
+                WitnessReading::Found(_) => return None,
+            };
+            Some(format!("cannot use {subject}: {cause}"))
+        })
     }
 
     /// A follower's request to its leader.

@@ -162,6 +162,8 @@ pub enum Output {
     /// each seal, and again each second while layers remain. Several nodes may be checkpointers at once.
     WriteCheckpoint {
         layers: Vec<Arc<SealedLayer>>,
+        /// The mirror may need the history after this position.
+        pinned_position: Option<slotdb_format::ids::Position>,
     },
     /// The floor has passed this node, or a load has failed. Open the newest checkpoint and give it as
     /// [`Input::Checkpoint`]. Repeated until that happens.

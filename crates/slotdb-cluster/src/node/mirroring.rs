@@ -80,12 +80,15 @@ impl Node {
         }
         let current_at = self.replica.get_staleness(now).map(|staleness| now - staleness);
         let Some(setting) = setting else {
+            self.replica.pinned_position = None;
             current_at.into_iter().for_each(|current_at| mirroring.clearance.record_clearance(current_at));
             mirroring.is_awaiting_witness = false;
             return;
         };
         let link = mirroring.link.get_or_insert_with(|| Box::new(MirrorLink::new(setting.clone(), cursor.head.time)));
         link.setting.max_lag_ms = setting.max_lag_ms;
+        self.replica.pinned_position =
+            Some(link.get_mirrored_position()).filter(|_| !is_planted(PlantedBug::HistoryExpiresBeforeMirror));
         current_at.into_iter().for_each(|current_at| mirroring.clearance.record_proof(current_at));
         let was_awaiting = std::mem::replace(&mut mirroring.is_awaiting_witness, !mirroring.clearance.is_cleared(now));
         if mirroring.is_awaiting_witness && !was_awaiting {
@@ -149,10 +152,10 @@ impl Node {
         match input {
             Input::Mirror(input) => match (&**input, &mut mirroring.link) {
                 (MirrorInput::Progress(progress), Some(link)) => link.record_progress(progress.clone()),
-                (MirrorInput::Witness { mirror_id, sent_at, reading }, Some(link))
+                (MirrorInput::Witness { mirror_id, location, sent_at, reading }, Some(link))
                     if *mirror_id == link.setting.mirror_id =>
                 {
-                    link.record_witness(*sent_at, reading.clone());
+                    link.record_witness(*location, *sent_at, reading.clone());
                     match reading {
                         WitnessReading::Found(WitnessStatus::Promoted) => {
                             let seal = DatabaseSeal { successor: Some(link.setting.url.clone()) };

@@ -65,6 +65,8 @@ pub(super) struct Replica {
     pub log_time: Timestamp,
     /// A leader has sent a heartbeat to this process, so the cluster has release 0.4.0 or later.
     pub has_heard_leader: bool,
+    /// As in [`Output::WriteCheckpoint`].
+    pub pinned_position: Option<Position>,
     /// The last step did not drain the tail.
     is_replaying: bool,
     tuning: NodeTuning,
@@ -103,6 +105,7 @@ impl Replica {
             is_suspended: false,
             log_time: Timestamp(0),
             has_heard_leader: false,
+            pinned_position: None,
             is_replaying: false,
             tuning,
             backlog: BatchQueue::default(),
@@ -392,7 +395,7 @@ impl Replica {
         let Some(end_position) = layers.last().map(|layer| layer.get_cursor().head.position) else { return };
         if end_position > self.requested_position || is_repeat {
             (self.checkpoint_requested_at, self.requested_position) = (now, end_position);
-            effects.push(Output::WriteCheckpoint { layers });
+            effects.push(Output::WriteCheckpoint { layers, pinned_position: self.pinned_position });
         }
     }
 }

@@ -19,6 +19,8 @@ pub struct MirrorSetting {
     pub mirror_id: DatabaseId,
     /// Nodes accept no write while the mirror lacks a commit of this age.
     pub max_lag_ms: Option<u64>,
+    /// A prefix in a third bucket with a second witness. A promotion must raise both, so a node needs only one.
+    pub witness_url: Option<String>,
 }
 
 /// What one node knows of the mirror.
@@ -57,11 +59,12 @@ pub struct PrimaryStatus {
 
 impl MirrorSetting {
     pub fn validate(&self) -> Result<(), InvalidInput> {
-        let byte_count = self.url.len();
-        if !(1..=MAX_URL_BYTES).contains(&byte_count) {
-            return Err(InvalidInput(format!(
-                "the mirror's URL has {byte_count} bytes, but must have 1 to {MAX_URL_BYTES}"
-            )));
+        for (name, url) in [("mirror", Some(&self.url)), ("witness", self.witness_url.as_ref())] {
+            if let Some(byte_count) = url.map(String::len).filter(|count| !(1..=MAX_URL_BYTES).contains(count)) {
+                return Err(InvalidInput(format!(
+                    "the {name}'s URL has {byte_count} bytes, but must have 1 to {MAX_URL_BYTES}"
+                )));
+            }
         }
         match self.max_lag_ms.filter(|max_lag_ms| *max_lag_ms < MIN_LAG_LIMIT_MS) {
             Some(max_lag_ms) => Err(InvalidInput(format!(

@@ -1,19 +1,28 @@
-//! The object in a mirror's prefix that says whether its primary may still serve.
+//! The object that says whether a mirror's primary may still serve. The mirror's prefix has one, and a third bucket may
+//! have another.
 //!
-//! Invariant: it changes only from `Attached`, by `If-Match`.
+//! Invariants:
+//! - It changes only from `Attached`, by `If-Match`.
+//! - The witness of a third bucket changes first. The mirror's follows it only to `Promoted`.
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, MAX_FORMAT_VERSION, ObjectKind, decode_object, encode_object_of_version};
 use crate::ids::DatabaseId;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
     pub primary_id: DatabaseId,
     pub mirror_id: DatabaseId,
-    /// The view of the mirror's log, or the one that its promotion starts.
-    pub view: u32,
     pub status: WitnessStatus,
+    /// The prefix of the witness in a third bucket.
+    pub third_url: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WitnessLocation {
+    Mirror,
+    ThirdBucket,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +34,7 @@ pub enum WitnessStatus {
     Detached,
 }
 
-/// What a node of a primary finds at the URL of its mirror.
+/// What a node of a primary finds at the URL of a witness.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum WitnessReading {
     Found(WitnessStatus),

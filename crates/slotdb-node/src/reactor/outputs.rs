@@ -102,7 +102,10 @@ impl Outputs {
                         slotdb_store::LogEnd { catalog, head, log_time },
                     );
                 }
-                Output::WriteCheckpoint { layers } => self.checkpoints.service.write_checkpoint(layers),
+                Output::WriteCheckpoint { layers, pinned_position } => {
+                    self.checkpoints.service.pin_history(pinned_position);
+                    self.checkpoints.service.write_checkpoint(layers)
+                }
                 Output::ReloadCheckpoint => self.checkpoints.service.reload_checkpoint(),
                 Output::Mirror(output) => self.mirror.handle_output(&self.context, output),
                 Output::Release(memory) => drop(self.context.runtimes.background.spawn_blocking(move || drop(memory))),

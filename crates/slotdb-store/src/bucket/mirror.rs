@@ -10,8 +10,9 @@ use super::store_clock::StoreClock;
 use super::{Bucket, BucketError, BucketOptions, Credentials, parse_bucket_url};
 use crate::ObjectClient;
 
-/// Precedes the name of a provider's variable, as in `SLOTDB_MIRROR_AWS_ACCESS_KEY_ID`.
-const VARIABLE_PREFIX: &str = "SLOTDB_MIRROR_";
+/// Each precedes the name of a provider's variable, as in `SLOTDB_MIRROR_AWS_ACCESS_KEY_ID`.
+const MIRROR_VARIABLE_PREFIX: &str = "SLOTDB_MIRROR_";
+const WITNESS_VARIABLE_PREFIX: &str = "SLOTDB_WITNESS_";
 const PROVIDER_PREFIXES: [&str; 3] = ["AWS_", "GOOGLE_", "AZURE_"];
 const REGION_VARIABLE: &str = "AWS_REGION";
 
@@ -20,13 +21,20 @@ const REGION_VARIABLE: &str = "AWS_REGION";
 ///
 /// The variables `SLOTDB_MIRROR_AWS_*`, `SLOTDB_MIRROR_GOOGLE_*` and `SLOTDB_MIRROR_AZURE_*` replace all settings of the
 /// primary's bucket. Without any, or with only the region, the mirror has the primary's endpoint and credentials.
+/// The variables `SLOTDB_WITNESS_*` do the same for a witness in a third bucket.
 #[derive(Clone, Debug, Default)]
 pub struct MirrorAccess {
     /// The base URL of a compatible server.
     pub endpoint: Option<String>,
     /// S3 only.
     pub credentials: Option<Credentials>,
+    /// The same two settings for a witness in a third bucket.
+    pub witness_endpoint: Option<String>,
+    pub witness_credentials: Option<Credentials>,
 }
+
+/// The prefix of the variables, the endpoint and the credentials.
+type RemoteAccess<'a> = (&'a str, &'a Option<String>, &'a Option<Credentials>);
 
 impl Bucket {
     pub fn get_options(&self) -> &BucketOptions {
@@ -35,15 +43,25 @@ impl Bucket {
 
     /// Opens the mirror at `url` of the bucket with the options `primary`. Sends no request.
     pub fn open_mirror(primary: &BucketOptions, url: &str, access: &MirrorAccess) -> Result<Self, BucketError> {
+        Self::open_remote(primary, url, (MIRROR_VARIABLE_PREFIX, &access.endpoint, &access.credentials))
+    }
+
+    /// Opens the witness at `url` for a process whose own bucket has the options `own`. Sends no request.
+    pub fn open_witness(own: &BucketOptions, url: &str, access: &MirrorAccess) -> Result<Self, BucketError> {
+        Self::open_remote(own, url, (WITNESS_VARIABLE_PREFIX, &access.witness_endpoint, &access.witness_credentials))
+    }
+
+    fn open_remote(primary: &BucketOptions, url: &str, access: RemoteAccess<'_>) -> Result<Self, BucketError> {
+        let (variable_prefix, ..) = access;
         // This refuses `memory`, which would end with the process.
         parse_bucket_url(url)?;
         let (options, environment) = select_settings(primary, url, access, Environment::read());
         Self::create(options, BucketClass::Regional, &StoreClock::default(), &environment).map_err(
             |error| match error {
                 BucketError::InvalidVariable { name, reason }
-                    if std::env::var_os(format!("{VARIABLE_PREFIX}{name}")).is_some() =>
+                    if std::env::var_os(format!("{variable_prefix}{name}")).is_some() =>
                 {
-                    BucketError::InvalidVariable { name: format!("{VARIABLE_PREFIX}{name}"), reason }
+                    BucketError::InvalidVariable { name: format!("{variable_prefix}{name}"), reason }
                 }
                 error => error,
             },
@@ -54,12 +72,12 @@ impl Bucket {
 fn select_settings(
     primary: &BucketOptions,
     url: &str,
-    access: &MirrorAccess,
+    (variable_prefix, endpoint, credentials): RemoteAccess<'_>,
     Environment(mut variables): Environment,
 ) -> (BucketOptions, Environment) {
     let is_of_provider = |name: &str| PROVIDER_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
     let own_variables = variables.iter().filter_map(|(name, value)| {
-        Some((name.strip_prefix(VARIABLE_PREFIX).filter(|name| is_of_provider(name))?.to_owned(), value.clone()))
+        Some((name.strip_prefix(variable_prefix).filter(|name| is_of_provider(name))?.to_owned(), value.clone()))
     });
     let own_variables = Vec::from_iter(own_variables);
     let mut options = BucketOptions { url: url.to_owned(), ..primary.clone() };
@@ -69,8 +87,8 @@ fn select_settings(
         (options.endpoint, options.credentials) = (None, None);
     }
     variables.extend(own_variables);
-    options.endpoint = access.endpoint.clone().or(options.endpoint);
-    options.credentials = access.credentials.clone().or(options.credentials);
+    options.endpoint = endpoint.clone().or(options.endpoint);
+    options.credentials = credentials.clone().or(options.credentials);
     (options, Environment(variables))
 }
 
@@ -93,8 +111,8 @@ mod tests {
         let variables = [("AWS_REGION", "one"), ("AWS_SESSION_TOKEN", "token")].iter().chain(own_variables);
         let environment = Environment(variables.map(|(name, value)| (name.to_string(), value.into())).collect());
         let (options, Environment(variables)) =
-            select_settings(&primary, "s3://b/db", &MirrorAccess::default(), environment);
-        let variables = variables.iter().filter(|(name, _)| !name.starts_with(VARIABLE_PREFIX));
+            select_settings(&primary, "s3://b/db", (MIRROR_VARIABLE_PREFIX, &None, &None), environment);
+        let variables = variables.iter().filter(|(name, _)| !name.starts_with(MIRROR_VARIABLE_PREFIX));
         (
             options.endpoint,
             options.credentials.is_some(),

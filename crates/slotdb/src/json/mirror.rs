@@ -11,6 +11,7 @@ pub enum JsonMirrorStatus {
     Primary {
         url: String,
         mirror_id: String,
+        witness_url: Option<String>,
         max_lag_ms: Option<u64>,
         mirrored_position: Position,
         lag_ms: u64,
@@ -44,6 +45,7 @@ impl From<MirrorStatus> for JsonMirrorStatus {
                 Self::Primary {
                     url,
                     mirror_id,
+                    witness_url: setting.witness_url,
                     max_lag_ms,
                     mirrored_position,
                     lag_ms,

@@ -8,6 +8,7 @@
 mod drafts;
 mod feeds;
 mod log_time;
+mod mirror;
 mod model;
 mod real_time;
 mod replay;
@@ -31,6 +32,7 @@ pub fn check_history(history: &History) -> Report {
     drafts::check_drafts(history, &mut report);
     selections::check_selections(history, &mut report);
     retention::check_retention(history, &timeline, &mut report);
+    mirror::check_promotion(history, &timeline, &mut report);
     for failure in &history.failures {
         report.check_promise(Promise::Recovery, false, || failure.clone());
     }

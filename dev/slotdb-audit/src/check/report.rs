@@ -73,6 +73,8 @@ pub enum Promise {
     LogTime,
     /// A restored backup has every write that was acknowledged before the backup started.
     Backup,
+    /// A promotion keeps every mirrored position, `lost-writes` lists the writes after its fork, and the old primary stops.
+    Mirror,
     /// The log advances while at least one node runs and reaches the bucket.
     Availability,
     /// No node crashes, and the cluster serves once the faults end.

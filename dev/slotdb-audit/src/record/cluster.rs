@@ -225,9 +225,9 @@ impl Cluster {
         self.run_subcommand("log", LIVE_PREFIX, &[]).await
     }
 
-    async fn run_subcommand(&self, subcommand: &str, prefix: &str, arguments: &[&str]) -> anyhow::Result<Vec<u8>> {
+    pub async fn run_subcommand(&self, subcommand: &str, prefix: &str, arguments: &[&str]) -> anyhow::Result<Vec<u8>> {
         let mut command = create_command(&self.options.binary);
-        self.select_bucket(command.arg(subcommand), subcommand, prefix);
+        self.select_bucket(command.args(subcommand.split(' ')), &subcommand.replace(' ', "-"), prefix);
         let mut command = tokio::process::Command::from(command);
         command.arg("--json").args(arguments).kill_on_drop(true);
         let output = tokio::time::timeout(HEALTHY_TIMEOUT, command.output()).await;
@@ -304,7 +304,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn select_bucket(&self, command: &mut Command, access_key_id: &str, prefix: &str) {
+    pub fn select_bucket(&self, command: &mut Command, access_key_id: &str, prefix: &str) {
         command.args(["--bucket", &format_bucket_url(prefix), "--endpoint", &self.emulator.get_endpoint()]);
         set_credentials(command, access_key_id);
     }
@@ -338,11 +338,11 @@ impl Cluster {
 }
 
 /// On a loopback address of its own, no other process takes a node's port while the node is down.
-fn get_host() -> String {
+pub fn get_host() -> String {
     let [_, high, middle, low] = std::process::id().to_be_bytes();
     if cfg!(target_os = "linux") { format!("127.{}.{middle}.{low}", high + 1) } else { "127.0.0.1".into() }
 }
 
-fn format_bucket_url(prefix: &str) -> String {
+pub fn format_bucket_url(prefix: &str) -> String {
     format!("s3://{BUCKET}/{prefix}")
 }

@@ -13,6 +13,7 @@ mod external;
 mod faults;
 mod http;
 mod intent_ids;
+mod mirror;
 mod overload;
 mod purge;
 mod retirement;
@@ -37,6 +38,7 @@ use tokio_util::sync::CancellationToken;
 use self::client::{Client, Recorder, ScanOptions};
 use self::cluster::{Cluster, LIVE_PREFIX};
 pub use self::faults::FaultClass;
+use self::mirror::{Mirror, MirrorMode};
 use crate::history::{Backup, Filter, History, WriteResult};
 use crate::schema::{COUNTERS, INDEXED_FIELD, ORDERS, RECEIPTS, TABLES, USERS};
 
@@ -96,6 +98,9 @@ pub struct RecordOptions {
     /// Purge the history halfway through the run, and search the buckets and caches once that has finished.
     #[arg(long)]
     pub purge: bool,
+    /// Add a mirror with its own nodes, readers and faults, and promote it at the end.
+    #[arg(long, conflicts_with_all = ["tls", "embedded"])]
+    pub mirror: Option<MirrorMode>,
     /// Retire all writer ids every few seconds. Needs a retention of 10 times the duration.
     #[arg(long, conflicts_with = "purge")]
     pub retire_writers: bool,
@@ -124,7 +129,10 @@ pub fn record_history(options: &RecordOptions, output_directory: &Path) -> anyho
         let recorder = Arc::new(Recorder::new(cluster::prepare_security(options, output_directory)?));
         let cluster = Arc::new(Cluster::start(options, output_directory, recorder.clone()).await?);
         create_schema(&Client::connect(&recorder, cluster.get_addresses(), HEALTHY_TIMEOUT)?).await?;
-        let backups = run_load(options, &cluster, &recorder, output_directory).await?;
+        let mirror = options.mirror.map(|_| Mirror::start(options, &cluster, &recorder, output_directory));
+        let mirror = futures::future::OptionFuture::from(mirror).await.transpose()?;
+        let backups = run_load(options, &cluster, mirror.as_ref(), &recorder, output_directory).await?;
+        mirror.iter().try_for_each(|mirror| mirror.disconnect_primary())?;
         if let Err(error) = read_final_state(options, &cluster, &recorder).await {
             recorder.add_failure(format!("{error:#}"));
         }
@@ -137,6 +145,11 @@ pub fn record_history(options: &RecordOptions, output_directory: &Path) -> anyho
                 recorder.add_failure(format!("{error:#}"));
             }
             cluster.kill_nodes();
+        }
+        if let Some(mirror) = mirror
+            && let Err(error) = mirror.record_promotion().await
+        {
+            recorder.add_failure(format!("{error:#}"));
         }
         let counters = cluster.emulator.get_counters();
         let bulk_delete_count = counters.get_operation(slotdb_emulator::Operation::BulkDelete).request_count;
@@ -195,6 +208,7 @@ async fn build_order_index(client: Client, delay: Duration) {
 async fn run_load(
     options: &RecordOptions,
     cluster: &Arc<Cluster>,
+    mirror: Option<&Arc<Mirror>>,
     recorder: &Arc<Recorder>,
     output_directory: &Path,
 ) -> anyhow::Result<Vec<Backup>> {
@@ -295,6 +309,9 @@ async fn run_load(
         let client = Client::connect(recorder, addresses.clone(), Duration::from_secs(5))?;
         tasks.spawn(retirement::run_retirements(client.clone(), stop_retiring.clone()));
         clients.push(client);
+    }
+    if let Some(mirror) = mirror {
+        clients.extend(mirror.start_tasks(&mut tasks, duration, &stop)?);
     }
     let mut blocking_tasks = JoinSet::new();
     if options.overload_writes > 0 {

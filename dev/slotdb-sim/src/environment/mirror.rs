@@ -2,6 +2,8 @@
 use super::{Command, CommandResult};
 
 const PATH_PREFIX: &str = "mirror/";
+/// The only object of the third bucket.
+pub const THIRD_WITNESS_PATH: &str = "third/witness";
 
 /// The path in the simulated bucket of `path` in the mirror.
 pub fn join_mirror_path(path: &str) -> String {
@@ -14,14 +16,28 @@ pub fn split_mirror_path(path: &str) -> Option<&str> {
 }
 
 impl Command {
-    pub fn redirect_to_mirror(mut self) -> Self {
+    /// A command for the third bucket stays as it is.
+    pub fn redirect_to_mirror(self) -> Self {
+        if self.get_path() == Some(THIRD_WITNESS_PATH) { self } else { self.map_paths(join_mirror_path) }
+    }
+
+    pub fn redirect_to_third_bucket(self) -> Self {
+        self.map_paths(|_| THIRD_WITNESS_PATH.to_owned())
+    }
+
+    fn map_paths(mut self, map_path: fn(&str) -> String) -> Self {
         let paths: Vec<&mut String> = match &mut self {
             Self::Put { path, .. } | Self::Get { path, .. } => vec![path],
             Self::Delete { paths } => paths.iter_mut().collect(),
             Self::List { directory, start_after } => [directory].into_iter().chain(start_after).collect(),
         };
-        paths.into_iter().for_each(|path| *path = join_mirror_path(path));
+        paths.into_iter().for_each(|path| *path = map_path(path));
         self
+    }
+
+    /// Whether it is for the mirror or the third bucket.
+    pub fn is_remote(&self) -> bool {
+        self.is_for_mirror() || self.get_path() == Some(THIRD_WITNESS_PATH)
     }
 
     pub fn is_for_mirror(&self) -> bool {

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 pub use bucket::{Bucket, BucketChange, Command, CommandResult};
 pub use clock::{Clock, get_true_timestamp};
-pub use mirror::{join_mirror_path, split_mirror_path};
+pub use mirror::{THIRD_WITNESS_PATH, join_mirror_path, split_mirror_path};
 pub use network::{Host, Network, Packet, SocketId};
 pub use queue::EventQueue;
 pub use random::Random;

@@ -8,7 +8,7 @@ use slotdb_format::ids::{EpochId, Position, SlotNumber};
 use slotdb_format::log::{EncodedBatch, EpochMode, Floor, LogHead, Slot};
 use slotdb_format::model::{MirrorStatus, Query, ReadResponse};
 use slotdb_format::store::ObjectName;
-use slotdb_format::stored::witness::{Witness, WitnessStatus};
+use slotdb_format::stored::witness::{Witness, WitnessLocation, WitnessStatus};
 use slotdb_format::wire::ClientResponse;
 
 use super::{CheckResult, CommittedLog, Oracle, fail, parse_slot_number, require};
@@ -24,7 +24,9 @@ pub struct MirrorModel {
     /// The first object under each slot number.
     slots: BTreeMap<SlotNumber, Bytes>,
     claim_modes: BTreeMap<EpochId, EpochMode>,
-    pub witness_status: Option<WitnessStatus>,
+    /// For each [`WitnessLocation`].
+    pub witness_statuses: [Option<WitnessStatus>; 2],
+    pub has_third_witness: bool,
     /// Set once the promoting claim is valid.
     pub fork_position: Option<Position>,
     pub start_position: Option<Position>,
@@ -45,9 +47,11 @@ impl MirrorModel {
         self.copied_log.as_ref().map_or(0, CommittedLog::get_epoch_count)
     }
 
-    fn check_witness(&mut self, bytes: &[u8]) -> CheckResult {
+    pub(super) fn check_witness(&mut self, location: WitnessLocation, bytes: &[u8]) -> CheckResult {
         let Ok(Witness { status, .. }) = Witness::decode(bytes) else { fail!(Promotion, "the witness is undecodable") };
-        let previous = self.witness_status.replace(status).filter(|previous| *previous != WitnessStatus::Attached);
+        let previous = self.witness_statuses[location as usize]
+            .replace(status)
+            .filter(|previous| *previous != WitnessStatus::Attached);
         require!(
             previous.is_none_or(|previous| previous == status),
             Promotion,
@@ -118,11 +122,11 @@ impl MirrorModel {
                 self.fork_position
             );
             if mode == EpochMode::Promoting {
-                let status = self.witness_status;
+                let statuses = self.witness_statuses;
                 require!(
-                    status == Some(WitnessStatus::Promoted),
+                    statuses.iter().flatten().all(|status| *status == WitnessStatus::Promoted),
                     Promotion,
-                    "the log is ended, but the witness is {status:?}"
+                    "the log is ended, but the witnesses are {statuses:?}"
                 );
                 self.fork_position = Some(log.get_head().position);
             }
@@ -148,7 +152,9 @@ impl Oracle {
                 copies.try_for_each(|batch| self.check_copy(batch))?;
                 self.mirror.record_slot(slot_number, &bytes)
             }
-            (None, Some(bytes)) if path == ObjectName::Witness.to_string() => self.mirror.check_witness(&bytes),
+            (None, Some(bytes)) if path == ObjectName::Witness.to_string() => {
+                self.mirror.check_witness(WitnessLocation::Mirror, &bytes)
+            }
             (None, Some(bytes)) if path == ObjectName::Floor.to_string() => self.mirror.check_floor(&bytes, bucket),
             (None, None) => self.mirror.check_tables(bucket),
             _ => Ok(()),

@@ -12,6 +12,7 @@ use slotdb_format::log::{FENCE_OBJECT, Floor, Slot, StateKey, ZonalBucketId};
 use slotdb_format::model::{Operation, Submission};
 use slotdb_format::segment::{SEGMENT_DIRECTORY, SegmentName};
 use slotdb_format::store::{INBOX_DIRECTORY, LOG_DIRECTORY, ObjectName, parse_zonal_path};
+use slotdb_format::stored::witness::WitnessLocation;
 
 use super::archive::ArchiveIndex;
 use super::{CheckResult, Oracle, fail, require};
@@ -113,6 +114,9 @@ impl Oracle {
 
     /// `bucket` already reflects the change.
     pub fn check_bucket_change(&mut self, BucketChange { path, bytes }: BucketChange, bucket: &Bucket) -> CheckResult {
+        if path == crate::environment::THIRD_WITNESS_PATH {
+            return self.mirror.check_witness(WitnessLocation::ThirdBucket, &bytes.unwrap_or_default());
+        }
         if let Some(path) = crate::environment::split_mirror_path(&path) {
             return self.check_mirror_change(path, bytes, bucket);
         }

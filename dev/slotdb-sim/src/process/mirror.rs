@@ -4,6 +4,7 @@ use futures::future::{AbortHandle, abortable};
 use slotdb_checkpoint::Engine;
 use slotdb_cluster::{Input, MirrorInput, MirrorOutput};
 use slotdb_format::ids::{DatabaseId, NodeId};
+use slotdb_format::stored::witness::WitnessLocation;
 use slotdb_lsm::compaction::{TreeConfig, TreeWriter};
 use slotdb_mirror::{BatchQueue, CopyTask, check_witness, detach_mirror, promote_mirror, run_copy};
 
@@ -37,9 +38,10 @@ impl MirrorTasks {
             self.copy.take().into_iter().for_each(|(_, task)| task.abort());
         }
         match output {
-            MirrorOutput::ReadWitness { setting, sent_at } => tasks.start_task(async move {
-                let reading = check_witness(&mirror, PRIMARY_ID, setting.mirror_id).await;
-                to_result(MirrorInput::Witness { mirror_id: setting.mirror_id, sent_at, reading })
+            MirrorOutput::ReadWitness { setting, location, sent_at } => tasks.start_task(async move {
+                let bucket = if location == WitnessLocation::Mirror { mirror } else { primary.to_third_client() };
+                let reading = check_witness(&bucket, PRIMARY_ID, setting.mirror_id).await;
+                to_result(MirrorInput::Witness { mirror_id: setting.mirror_id, location, sent_at, reading })
             }),
             MirrorOutput::StartCopy { setting, cursor, position } => {
                 let (queue, send_result) = (BatchQueue::new(position, self.queue_bytes), tasks.create_result_sender());
@@ -69,8 +71,14 @@ impl MirrorTasks {
 }
 
 /// `tasks` are those of a process in the mirror's region.
-pub(super) fn start_operator_command(command: OperatorCommand, tasks: &Tasks, tree: TreeConfig, seed: u64) {
+pub(super) fn start_operator_command(
+    (command, has_third_witness): (OperatorCommand, bool),
+    tasks: &Tasks,
+    tree: TreeConfig,
+    seed: u64,
+) {
     let (mirror, cache, spawner) = (tasks.bucket.clone(), tasks.cache.clone(), tasks.engine_tasks.clone());
+    let third_bucket = has_third_witness.then(|| mirror.to_third_client());
     tasks.start_task(async move {
         let random = std::cell::RefCell::new(Random::new(seed));
         let create_engine = || {
@@ -79,11 +87,13 @@ pub(super) fn start_operator_command(command: OperatorCommand, tasks: &Tasks, tr
         };
         let result = match command {
             OperatorCommand::Promote => {
-                promote_mirror(&mirror, MIRROR_ID, create_engine, |range| random.borrow_mut().draw_integer(range))
-                    .await
-                    .map(drop)
+                promote_mirror((&mirror, third_bucket.as_ref()), MIRROR_ID, create_engine, |range| {
+                    random.borrow_mut().draw_integer(range)
+                })
+                .await
+                .map(drop)
             }
-            OperatorCommand::Detach => detach_mirror(&mirror, MIRROR_ID).await,
+            OperatorCommand::Detach => detach_mirror(third_bucket.as_ref().unwrap_or(&mirror), MIRROR_ID).await,
         };
         TaskResult::Operator(command, result)
     });

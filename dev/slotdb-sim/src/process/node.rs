@@ -257,7 +257,12 @@ impl Machine {
     pub fn start_operator_command(&mut self, command: super::OperatorCommand, context: &mut Context) {
         if let Some(process) = &self.process {
             let seed = context.environment.random.draw_id() as u64;
-            super::mirror::start_operator_command(command, &process.tasks, self.settings.engine.tree, seed);
+            super::mirror::start_operator_command(
+                (command, context.oracle.mirror.has_third_witness),
+                &process.tasks,
+                self.settings.engine.tree,
+                seed,
+            );
             self.schedule_work(context);
         }
     }
@@ -474,7 +479,7 @@ impl Machine {
         while let Some(process) = &mut self.process
             && let Some(attempt) = process.tasks.store_routes.take_attempt()
         {
-            let is_watched = !context.triggers.is_empty() && !process.serves_mirror && !attempt.command.is_for_mirror();
+            let is_watched = !context.triggers.is_empty() && !process.serves_mirror && !attempt.command.is_remote();
             let kind = if is_watched { CommandKind::classify_command(&attempt.command) } else { None };
             let trigger = context.triggers.extract_if(.., |trigger| Some(trigger.kind) == kind).next();
             if let Some(trigger) = trigger.filter(|trigger| trigger.interruption == Interruption::PauseBefore) {
@@ -572,7 +577,7 @@ impl Process {
             Output::ReadHistory { connection_id, request_id, request, .. } => {
                 self.tasks.read_history(connection_id, request_id, request)
             }
-            Output::WriteCheckpoint { layers } => self.tasks.write_checkpoint(layers),
+            Output::WriteCheckpoint { layers, pinned_position } => self.tasks.write_checkpoint(layers, pinned_position),
             Output::ReloadCheckpoint => {
                 context.oracle.statistics.reload_count += 1;
                 self.tasks.open_checkpoint();

@@ -41,8 +41,8 @@ pub struct EngineSettings {
 pub struct BucketClient {
     commands: Arc<Mutex<Vec<QueuedCommand>>>,
     timers: Arc<Mutex<Timers>>,
-    /// The commands go to the mirror of the process's database.
-    is_for_mirror: bool,
+    /// Changes the path of each command that is for the mirror or the third bucket.
+    redirect_command: Option<fn(Command) -> Command>,
     /// A copy of each table that this client has tried to write and that has not been checked.
     pub written_tables: Arc<MemoryTableStore>,
 }
@@ -61,7 +61,11 @@ type QueuedCommand = (Command, oneshot::Sender<CommandResult>);
 
 impl BucketClient {
     pub fn to_mirror_client(&self) -> Self {
-        Self { is_for_mirror: true, ..self.clone() }
+        Self { redirect_command: Some(Command::redirect_to_mirror), ..self.clone() }
+    }
+
+    pub fn to_third_client(&self) -> Self {
+        Self { redirect_command: Some(Command::redirect_to_third_bucket), ..self.clone() }
     }
 
     pub fn take_commands(&self) -> Vec<QueuedCommand> {
@@ -96,7 +100,7 @@ impl BucketClient {
 
     async fn execute_command(&self, command: Command) -> Result<CommandResult, StorageError> {
         let (sender, receiver) = oneshot::channel();
-        self.commands.lock().push((if self.is_for_mirror { command.redirect_to_mirror() } else { command }, sender));
+        self.commands.lock().push((self.redirect_command.unwrap_or(std::convert::identity)(command), sender));
         match receiver.await {
             Ok(CommandResult::Failed) | Err(_) => Err(StorageError::Unavailable("injected fault".to_owned())),
             Ok(result) => Ok(result),

@@ -124,7 +124,7 @@ impl Shared {
             ProxyRequest { bucket_id: command.get_zonal_bucket_id(), is_bulk, operation: to_operation(&command) };
         let run_attempt = |route| self.run_attempt(route, &command, &request);
         // A node's requests to its database's mirror have no routes.
-        if command.is_for_mirror() {
+        if command.is_remote() {
             return run_attempt(Route::Direct).await.1;
         }
         self.router.execute_request(RequestInfo::new(&request), run_attempt).await.0

@@ -195,10 +195,14 @@ impl Tasks {
     }
 
     /// Only starts flush jobs while an earlier checkpoint is being written.
-    pub fn write_checkpoint(&mut self, layers: Vec<Arc<SealedLayer>>) {
+    pub fn write_checkpoint(
+        &mut self,
+        layers: Vec<Arc<SealedLayer>>,
+        pinned_position: Option<slotdb_format::ids::Position>,
+    ) {
         let Some(mut checkpointer) = self.checkpointer.take() else { return self.mailbox.offer_layers(layers) };
         let bucket = self.bucket.clone();
-        checkpointer.collected = self.collected;
+        (checkpointer.collected, checkpointer.pinned_position) = (self.collected, pinned_position);
         self.spawn_future(async move {
             let result = checkpointer.write_checkpoint(&bucket, &layers).await;
             let background_result = match &result {

@@ -1,6 +1,7 @@
 //! A seed's scenario with a mirror: its own bucket and nodes, outages between the regions, and an operator.
 use std::time::Duration;
 
+use bytes::Bytes;
 use slotdb_checkpoint::{CheckpointRecord, get_checkpoint_path};
 use slotdb_client::Request;
 use slotdb_cluster::Input;
@@ -16,7 +17,7 @@ use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError};
 use slotdb_mirror::{create_seed_cursor, restart_history};
 
 use super::{Fault, NodeFault, RunReport, Scenario, Simulation, Target};
-use crate::environment::{Command, join_mirror_path};
+use crate::environment::{Command, THIRD_WITNESS_PATH, join_mirror_path};
 use crate::oracle::{CheckResult, fail, require};
 use crate::process::{ClientSettings, MIRROR_ID, Machine, NodeSettings, OperatorCommand, PRIMARY_ID};
 use crate::workload::{Workload, create_schema, create_write, list_full_scans};
@@ -61,12 +62,11 @@ pub fn run_mirror_scenario(seed: u64, ending: MirrorEnding) -> CheckResult<(RunR
         1 => scenario.add_mixed_segments(),
         _ => scenario,
     };
-    // A mirror that is behind the retention must be seeded again.
-    scenario.nodes.iter_mut().for_each(|node| node.retention.default_ms = 600_000);
     scenario.is_erasure_checked = false;
     let faults = std::mem::take(&mut scenario.faults);
     let mut run =
         MirrorRun { simulation: Simulation::new(scenario), report: MirrorReport::default(), request_count: 0 };
+    run.simulation.context.oracle.mirror.has_third_witness = seed % 3 == 1;
     run.add_mirror()?;
     run.run_faults(faults)?;
     match ending {
@@ -100,35 +100,39 @@ impl Simulation {
         restart_history(&mut record, erased_position);
         record.cursor = create_seed_cursor(&record.cursor);
         record.history.floor_cursor = record.cursor;
-        let (time, store) = (self.get_time(), &mut self.context.environment.store);
+        let bucket = &self.context.environment.store.bucket;
         let paths = record.engine.tables.iter().map(ToString::to_string);
         let mut objects: Vec<_> =
-            paths.map(|path| (store.bucket.get_bytes(&path).expect("the table is retained").clone(), path)).collect();
-        let witness =
-            Witness { primary_id: PRIMARY_ID, mirror_id: MIRROR_ID, view: 0, status: WitnessStatus::Attached };
+            paths.map(|path| (bucket.get_bytes(&path).expect("the table is retained").clone(), path)).collect();
         objects.extend([
-            (witness.encode(), ObjectName::Witness.to_string()),
             (record.encode(), get_checkpoint_path(record.number)),
             (record.to_floor().encode(), ObjectName::Floor.to_string()),
         ]);
-        for (bytes, path) in objects {
-            let command = Command::Put { path: join_mirror_path(&path), bytes, condition: PutCondition::CreateOnly };
-            for change in store.bucket.apply_command(command, store.read_clock(time)).1 {
-                self.context.oracle.check_bucket_change(change, &store.bucket)?;
-            }
-        }
-        Ok(())
+        objects.into_iter().try_for_each(|(bytes, path)| self.create_object(join_mirror_path(&path), bytes))
+    }
+
+    fn get_third_url(&self) -> Option<String> {
+        self.context.oracle.mirror.has_third_witness.then(|| "third".to_owned())
+    }
+
+    fn create_witnesses(&mut self) -> CheckResult {
+        let (status, third_url) = (WitnessStatus::Attached, self.get_third_url());
+        let witness = Witness { primary_id: PRIMARY_ID, mirror_id: MIRROR_ID, status, third_url };
+        let third_path = witness.third_url.is_some().then(|| THIRD_WITNESS_PATH.to_owned());
+        let mut paths = [join_mirror_path(&ObjectName::Witness.to_string())].into_iter().chain(third_path);
+        paths.try_for_each(|path| self.create_object(path, witness.encode()))
+    }
+
+    fn create_object(&mut self, path: String, bytes: Bytes) -> CheckResult {
+        let (time, store) = (self.get_time(), &mut self.context.environment.store);
+        let command = Command::Put { path, bytes, condition: PutCondition::CreateOnly };
+        let changes = store.bucket.apply_command(command, store.read_clock(time)).1;
+        changes.into_iter().try_for_each(|change| self.context.oracle.check_bucket_change(change, &store.bucket))
     }
 
     fn set_mirror_reachable(&mut self, is_reachable: bool) {
         let node_count = if is_reachable { 0 } else { self.machines.len() };
         self.context.environment.store.mirrorless_nodes = (0..node_count).collect();
-    }
-
-    /// Whether a purge has given up history that the mirror lacks, after which it must be seeded again.
-    fn is_mirror_behind_history(&self) -> bool {
-        let position = self.context.oracle.mirror.get_copied_position();
-        self.read_primary_checkpoint().is_some_and(|record| record.get_oldest_head().position > position)
     }
 }
 
@@ -147,6 +151,11 @@ impl MirrorRun {
         simulation.set_store_faults(Default::default());
         simulation.set_request_fault(None);
         simulation.run_scripts(0..1, |_| create_schema())?;
+        simulation.create_witnesses()?;
+        let witness_url = simulation.get_third_url();
+        let setting = MirrorSetting { url: "mirror".to_owned(), mirror_id: MIRROR_ID, max_lag_ms: None, witness_url };
+        let operation = Operation::SetMirror { mirror_id: MIRROR_ID, is_new: true, setting: Some(Box::new(setting)) };
+        simulation.run_scripts(0..1, |_| vec![create_write(operation.clone())])?;
         let position = simulation.context.oracle.get_position();
         simulation.wait_for_checkpoint(position)?;
         simulation.seed_mirror(simulation.read_primary_checkpoint().expect("a checkpoint exists"))?;
@@ -157,17 +166,15 @@ impl MirrorRun {
                 ..simulation.scenario.nodes[index % simulation.machines.len()].clone()
             };
             settings.tuning.zonal_policy = None;
+            // The state at the fork must stay readable until it is checked.
+            settings.retention.default_ms = 600_000;
             simulation.mirror_machines.push(Machine::new(
                 simulation.machines.len() + index,
                 settings,
                 &mut simulation.context,
             ));
         }
-        let setting =
-            Some(Box::new(MirrorSetting { url: "mirror".to_owned(), mirror_id: MIRROR_ID, max_lag_ms: None }));
-        simulation.run_scripts(0..1, |_| {
-            vec![create_write(Operation::SetMirror { mirror_id: MIRROR_ID, is_new: true, setting: setting.clone() })]
-        })
+        Ok(())
     }
 
     /// Adds faults of the mirror's nodes and of the path to its bucket.
@@ -304,20 +311,18 @@ impl MirrorRun {
     }
 
     fn check_recovery(&mut self) -> CheckResult {
-        self.simulation.set_mirror_reachable(true);
+        // With a third bucket, the primary recovers from every fault without its mirror.
+        self.simulation.set_mirror_reachable(!self.simulation.context.oracle.mirror.has_third_witness);
         self.end_faults();
         self.simulation.check_recovery()?;
+        self.simulation.set_mirror_reachable(true);
         let position = self.simulation.context.oracle.get_position();
         self.simulation.wait_until(|simulation| {
             let status = simulation.machines[0].get_node().map(|node| node.get_mirror_status());
             let is_mirrored =
                 matches!(&status, Some(MirrorStatus::Primary(status)) if status.mirrored_position >= position);
-            Ok((!is_mirrored && !simulation.is_mirror_behind_history())
-                .then(|| format!("the mirror lacks {position}: {status:?}")))
+            Ok((!is_mirrored).then(|| format!("the mirror lacks {position}: {status:?}")))
         })?;
-        if self.simulation.is_mirror_behind_history() {
-            return Ok(());
-        }
         self.simulation.run_scripts(0..1, |_| vec![create_write(Operation::Purge { position: None })])?;
         let position = self.simulation.context.oracle.get_position();
         (0..MIRROR_NODE_COUNT).try_for_each(|index| self.check_state(index, Consistency::Stale, position))?;
@@ -374,7 +379,7 @@ impl MirrorRun {
                 require!(!is_detached, Promotion, "the mirror was both removed and promoted");
                 return Ok(true);
             }
-            if mirror.witness_status == Some(WitnessStatus::Detached) {
+            if mirror.witness_statuses.contains(&Some(WitnessStatus::Detached)) {
                 return self.simulation.run_for(REGION_OUTAGE).map(|()| false);
             }
             let (result_count, deadline) = (mirror.command_results.len(), self.simulation.get_time() + REGION_OUTAGE);

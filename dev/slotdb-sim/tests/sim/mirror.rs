@@ -105,3 +105,14 @@ fn old_primary_that_skips_the_witness_is_caught() {
 fn copy_of_references_is_caught() {
     assert_caught(PlantedBug::MirrorCopiesReferences, run_region_loss, Property::MirrorPrefix);
 }
+
+#[test]
+fn promotion_without_the_witness_of_the_third_bucket_is_caught() {
+    assert_caught(PlantedBug::PromoteWithoutThirdWitness, run_region_loss, Property::Promotion);
+}
+
+#[test]
+fn expiry_of_history_that_the_mirror_lacks_is_caught() {
+    let run_seed = |seed| Ok(run_mirror_scenario(seed, MirrorEnding::Recovery)?.0);
+    assert_caught(PlantedBug::HistoryExpiresBeforeMirror, run_seed, Property::Progress);
+}

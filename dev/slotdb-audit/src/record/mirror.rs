@@ -1,0 +1,248 @@
+//! A mirror with its own nodes, readers and faults. The run ends with the loss of the primary's nodes and a promotion.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde::Deserialize;
+use slotdb::{Consistency, KeyRange, Position};
+use slotdb_emulator::{Fault, FaultKind};
+use slotdb_testkit::{ServerProcess, Signal, create_node_command};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::client::{Client, Recorder, ScanOptions};
+use super::cluster::{Cluster, LIVE_PREFIX, format_bucket_url, get_host};
+use super::{HEALTHY_TIMEOUT, RecordOptions, workload};
+use crate::history::{Filter, Promotion, Read};
+use crate::schema::{RECEIPTS, TABLES};
+
+const MIRROR_PREFIX: &str = "mirror";
+const WITNESS_PREFIX: &str = "third";
+const NODE_COUNT: usize = 2;
+const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum MirrorMode {
+    Async,
+}
+
+pub struct Mirror {
+    cluster: Arc<Cluster>,
+    recorder: Arc<Recorder>,
+    options: RecordOptions,
+    directory: PathBuf,
+    /// Each with its address.
+    nodes: Mutex<Vec<(String, ServerProcess)>>,
+    /// The highest position for which `wait_until_mirrored` has returned.
+    confirmed_position: Mutex<Position>,
+}
+
+/// The output of `slotdb promote`.
+#[derive(Deserialize)]
+struct Fork {
+    fork_position: Position,
+    start_position: Position,
+}
+
+/// A line of `slotdb lost-writes`. A stored insert has no position.
+#[derive(Deserialize)]
+struct LostWrite {
+    position: Option<Position>,
+}
+
+impl Mirror {
+    /// Adds the mirror to the database of `cluster`, with a witness in a third prefix, and starts its nodes.
+    pub async fn start(
+        options: &RecordOptions,
+        cluster: &Arc<Cluster>,
+        recorder: &Arc<Recorder>,
+        directory: &Path,
+    ) -> anyhow::Result<Arc<Self>> {
+        let (url, witness_url) = (format_bucket_url(MIRROR_PREFIX), format_bucket_url(WITNESS_PREFIX));
+        let arguments = [&url, "--witness", &witness_url, "--nodes", &cluster.get_addresses().join(",")];
+        cluster.run_subcommand("mirror add", LIVE_PREFIX, &arguments).await?;
+        let mirror = Self {
+            cluster: cluster.clone(),
+            recorder: recorder.clone(),
+            options: options.clone(),
+            directory: directory.to_owned(),
+            nodes: Mutex::default(),
+            confirmed_position: Mutex::default(),
+        };
+        for index in 0..NODE_COUNT {
+            let node = mirror.start_node(index, &format!("{}:0", get_host())).await?;
+            mirror.nodes.lock().push(node);
+        }
+        Ok(Arc::new(mirror))
+    }
+
+    async fn start_node(&self, index: usize, address: &str) -> anyhow::Result<(String, ServerProcess)> {
+        let (name, options) = (format!("mirror-node-{index}"), &self.options);
+        let mut command = create_node_command(&options.binary)?;
+        self.cluster.select_bucket(&mut command, &name, MIRROR_PREFIX);
+        command.args(["--listen", address, "--no-http", "--threads", "2"]);
+        command.args(["--history-retention-ms", &options.history_retention_ms.to_string()]);
+        command.args(["--layer-age-ms", &options.layer_age_ms.to_string()]);
+        let deadline = Instant::now() + HEALTHY_TIMEOUT;
+        loop {
+            let log_path = self.directory.join(format!("{name}-{:09}us.log", self.recorder.get_time_us()));
+            let mut process = ServerProcess::spawn(&mut command, &log_path)?;
+            // A node may refuse to start during a storage fault.
+            while let Ok(addresses) = process.poll_addresses() {
+                if let Some(ready) = addresses {
+                    return Ok((ready.addresses, process));
+                }
+                anyhow::ensure!(Instant::now() < deadline, "{name} did not start: {}", process.read_log());
+                sleep(POLL_INTERVAL).await;
+            }
+            anyhow::ensure!(Instant::now() < deadline, "{name} did not start: {}", process.read_log());
+        }
+    }
+
+    fn get_addresses(&self) -> Vec<String> {
+        self.nodes.lock().iter().map(|(address, _)| address.clone()).collect()
+    }
+
+    /// Adds the mirror's clients, which end at `stop`, and its faults, which end after `duration`.
+    pub fn start_tasks(
+        self: &Arc<Self>,
+        tasks: &mut JoinSet<()>,
+        duration: Duration,
+        stop: &CancellationToken,
+    ) -> anyhow::Result<Vec<Client>> {
+        let (mut seeds, mut clients) = (StdRng::seed_from_u64(self.options.seed.rotate_left(7)), Vec::new());
+        for (address, table) in self.get_addresses().into_iter().zip(TABLES) {
+            let client = Client::connect(&self.recorder, vec![address], SHORT_TIMEOUT)?;
+            let rng = StdRng::from_rng(&mut seeds);
+            tasks.spawn(workload::run_reader(client.clone(), Consistency::Stale, rng, stop.clone()));
+            tasks.spawn(client.clone().run_watch(table, stop.clone()));
+            clients.push(client);
+        }
+        for address in self.cluster.get_addresses() {
+            let client = Client::connect(&self.recorder, vec![address], SHORT_TIMEOUT)?;
+            tasks.spawn(self.clone().confirm_positions(client.clone(), stop.clone()));
+            clients.push(client);
+        }
+        let (mirror, deadline) = (self.clone(), Instant::now() + duration);
+        tasks.spawn(async move {
+            if let Err(error) = mirror.inject_faults(seeds, deadline).await {
+                mirror.recorder.add_failure(format!("{error:#}"));
+            }
+        });
+        Ok(clients)
+    }
+
+    async fn confirm_positions(self: Arc<Self>, client: Client, stop: CancellationToken) {
+        while stop.run_until_cancelled(sleep(POLL_INTERVAL)).await.is_some() {
+            if let Ok(status) = client.database.get_status().await
+                && client.database.wait_until_mirrored(status.position).await.is_ok()
+            {
+                let mut confirmed_position = self.confirmed_position.lock();
+                *confirmed_position = status.position.max(*confirmed_position);
+                self.recorder.increment_count("mirrored_positions");
+            }
+        }
+    }
+
+    /// The primary has no fault window for these, so it must serve through all of them.
+    async fn inject_faults(&self, mut rng: StdRng, deadline: Instant) -> anyhow::Result<()> {
+        loop {
+            let (gap, duration) = [(); 2].map(|()| Duration::from_millis(rng.random_range(100..4000))).into();
+            if Instant::now() + gap + duration >= deadline {
+                return Ok(());
+            }
+            sleep(gap).await;
+            let index = rng.random_range(0..NODE_COUNT);
+            match rng.random_range(0..4) {
+                0 => {
+                    self.nodes.lock()[index].1.send_signal(Signal::STOP)?;
+                    sleep(duration).await;
+                    self.nodes.lock()[index].1.send_signal(Signal::CONT)?;
+                }
+                1 => {
+                    let address = self.stop_node(index);
+                    sleep(duration / 2).await;
+                    let node = self.start_node(index, &address).await?;
+                    self.nodes.lock().insert(index, node);
+                }
+                kind => {
+                    let faults = self.create_outage(if kind == 2 { FaultKind::Refuse } else { FaultKind::Hang });
+                    let fault_ids: Vec<_> =
+                        faults.map(|fault| self.cluster.emulator.add_fault(fault)).collect::<Result<_, _>>()?;
+                    sleep(duration).await;
+                    // The end of the primary's faults may have removed them.
+                    fault_ids.into_iter().for_each(|id| _ = self.cluster.emulator.remove_fault(id));
+                }
+            }
+            self.recorder.increment_count("mirror_faults");
+        }
+    }
+
+    /// Returns its address.
+    fn stop_node(&self, index: usize) -> String {
+        let (address, mut process) = self.nodes.lock().remove(index);
+        let log = process.read_log();
+        if log.contains("panicked at") || !matches!(process.get_exit_status(), Ok(None)) {
+            self.recorder
+                .add_failure(format!("a node of the mirror crashed, see {}", process.get_log_path().display()));
+        }
+        address
+    }
+
+    /// Keeps the primary's nodes from the mirror's prefix.
+    fn create_outage(&self, kind: FaultKind) -> impl Iterator<Item = Fault> + use<> {
+        let fault = Fault::new(kind).with_key_substring(format!("{MIRROR_PREFIX}/"));
+        (0..self.cluster.get_node_count())
+            .map(move |index| fault.clone().with_client(Cluster::get_access_key_id(index)))
+    }
+
+    /// Call it once the primary's nodes are killed. The mirror then stays as it is while they decide the unknown outcomes.
+    pub fn disconnect_primary(&self) -> anyhow::Result<()> {
+        Ok(self
+            .create_outage(FaultKind::Refuse)
+            .try_for_each(|fault| self.cluster.emulator.add_fault(fault).map(drop))?)
+    }
+
+    /// Promotes the mirror, reads its tables, and restarts the old primary. Expects that no node of that runs.
+    pub async fn record_promotion(&self) -> anyhow::Result<()> {
+        let (cluster, recorder) = (&self.cluster, &self.recorder);
+        let output = cluster.run_subcommand("promote", MIRROR_PREFIX, &["--accept-loss"]).await?;
+        let Fork { fork_position, start_position } = serde_json::from_slice(&output)?;
+        let client = Client::connect(recorder, self.get_addresses(), HEALTHY_TIMEOUT)?;
+        for table in TABLES.into_iter().chain([RECEIPTS]) {
+            let (filter, consistency) = (Filter::Range(KeyRange::all()), Consistency::AtPosition(start_position));
+            let read = client.scan_rows(table, filter, consistency, ScanOptions::default()).await;
+            let read = read.with_context(|| format!("the scan of {table} in the promoted mirror failed"))?;
+            recorder.add_read(Read {
+                position: fork_position,
+                consistency: Consistency::AtPosition(fork_position),
+                ..read
+            });
+        }
+        super::decide_probe(&client, "probe-promoted").await.context("the promoted mirror decides no write")?;
+
+        // Only the witness of the third prefix can stop it.
+        let old_primary = Client::connect(recorder, vec![cluster.start_empty_node(LIVE_PREFIX).await?], SHORT_TIMEOUT)?;
+        let has_old_primary_answered = old_primary.database.resolve_key("probe-old-primary").await.is_ok();
+        cluster.kill_nodes();
+        let output = cluster.run_subcommand("lost-writes", LIVE_PREFIX, &[]).await?;
+        let lost_writes: Vec<LostWrite> =
+            serde_json::Deserializer::from_slice(&output).into_iter().collect::<Result<_, _>>()?;
+        let promotion = Promotion {
+            fork_position,
+            confirmed_position: *self.confirmed_position.lock(),
+            lost_positions: lost_writes.into_iter().filter_map(|write| write.position).collect(),
+            has_old_primary_answered,
+        };
+        recorder.update_history(|history| history.promotion = Some(promotion));
+        (0..NODE_COUNT).for_each(|_| _ = self.stop_node(0));
+        Ok(())
+    }
+}
