@@ -231,6 +231,7 @@ impl Oracle {
             MirrorPrefix,
             "{response:?} is past the mirror's log"
         );
+        super::reads::check_page_size(query, &response)?;
         self.check_snapshot(query, &response, &[])
     }
 

@@ -65,6 +65,18 @@ impl Oracle {
         unfolded: &[Insert],
         session: &mut Session,
     ) -> CheckResult {
+        check_page_size(&read.query, response)?;
+        self.check_read_of_any_size(read, response, unfolded, session)
+    }
+
+    /// A view returns its whole range at once.
+    pub fn check_read_of_any_size(
+        &mut self,
+        read: &StartedRead,
+        response: &ReadResponse,
+        unfolded: &[Insert],
+        session: &mut Session,
+    ) -> CheckResult {
         let (tables, position) = (&self.evaluator.tables, response.position);
         require!(position <= tables.get_position(), Durability, "{read:?} returned uncommitted position {position}");
         session.last_position = session.last_position.max(position);
@@ -157,12 +169,6 @@ impl Oracle {
                 SnapshotRead,
                 "{response:?} and its remaining range do not partition {query:?}, which has {:?}",
                 scan(range)
-            );
-            let leading_bytes: usize = rows.iter().rev().skip(1).map(get_row_bytes).sum();
-            require!(
-                leading_bytes <= MAX_PAGE_BYTES,
-                SnapshotRead,
-                "the page of {query:?} has {leading_bytes} bytes before its last row"
             );
             if let Some(QueryResult::Page { rows: expected_rows, .. }) = &mut expected
                 && has_reached_size_limit(rows)
@@ -328,6 +334,17 @@ impl Oracle {
 fn has_reached_size_limit(rows: &[Row]) -> bool {
     let sizes = rows.iter().map(|row| get_row_bytes(row) + MAX_ROW_OVERHEAD_BYTES);
     sizes.sum::<usize>() > MAX_PAGE_BYTES
+}
+
+pub(super) fn check_page_size(query: &Query, response: &ReadResponse) -> CheckResult {
+    let QueryResult::Page { rows, .. } = &response.result else { return Ok(()) };
+    let byte_count: usize = rows.iter().rev().skip(1).map(get_row_bytes).sum();
+    require!(
+        byte_count <= MAX_PAGE_BYTES,
+        SnapshotRead,
+        "the page of {query:?} has {byte_count} bytes before its last row"
+    );
+    Ok(())
 }
 
 fn get_row_bytes(row: &Row) -> usize {

@@ -67,7 +67,7 @@ impl View {
         context.oracle.statistics.view_read_count += 1;
         let read = context.oracle.start_read(create_scan(&self.table, &self.range), Consistency::Local, session);
         let response = ReadResponse { position, time, result: QueryResult::Page { rows, remaining: None } };
-        context.oracle.check_read(&read, &response, &[], session)
+        context.oracle.check_read_of_any_size(&read, &response, &[], session)
     }
 }
 
