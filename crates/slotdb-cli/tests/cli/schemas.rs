@@ -1,6 +1,9 @@
 //! Schemas, included fields and subscriptions.
 
+use std::time::{Duration, Instant};
+
 use serde_json::json;
+use slotdb::{Database, KeyRange, Scan, TransactionBuilder};
 
 use crate::store::*;
 
@@ -64,4 +67,35 @@ fn a_purge_passes_no_unacknowledged_change_without_force() {
     assert!(get_status()["error"].is_string());
     run_client(&node, &["drop-subscription", "warehouse"]);
     node.run_client(&["acknowledge-subscription", "warehouse", &position]).expect_exit_code(1);
+}
+
+#[test]
+fn a_purge_beside_a_subscription_follows_the_removal_of_the_expired_rows() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    ["orders", "seats"].into_iter().for_each(|table| drop(run_client(&node, &["create-table", table])));
+    run_client(&node, &["open-subscription", "warehouse", "orders"]);
+    store.runtime.block_on(async {
+        let database = Database::connect([&node.addresses]).await.unwrap().with_timeout(Duration::from_secs(120));
+        // The rows expire together, faster than the leader reclaims them.
+        let expiry = Instant::now() + Duration::from_secs(3);
+        for first_key in (0..60_000).step_by(1000) {
+            let ttl = expiry.saturating_duration_since(Instant::now()).max(Duration::from_millis(1));
+            let put_row =
+                |transaction: TransactionBuilder, key: i64| transaction.put_with_ttl("seats", key, json!(1), ttl);
+            assert!(
+                (first_key..first_key + 1000)
+                    .fold(database.transaction(), put_row)
+                    .commit()
+                    .await
+                    .unwrap()
+                    .is_committed()
+            );
+        }
+        while !database.scan(Scan::new("seats", KeyRange::all()).limit(1)).await.unwrap().rows.is_empty() {}
+        let position = database.start_purge(None).await.unwrap();
+        assert!(database.transaction().put("seats", -1, json!(1)).commit().await.unwrap().is_committed());
+        let first_changes = database.watch("seats", KeyRange::all(), position).next_change_set().await.unwrap().changes;
+        assert_eq!((first_changes.len(), &first_changes[0].key), (1, &(-1).into()));
+    });
 }

@@ -60,7 +60,8 @@ pub enum Operation {
     /// One attempt of a closure with an idempotency key. Attempts differ in what they have read, so only a commit
     /// uses the key. If the key has a verdict, the attempt is rejected as if a range that it read had changed.
     Attempt(Transaction),
-    /// Gives up the history before `position`, or before this entry. Checkpoints then erase it.
+    /// Gives up the history before `position`, or before this entry. Checkpoints then erase it. The entry follows the
+    /// removal of the rows that had expired at its arrival.
     Purge {
         position: Option<Position>,
     },

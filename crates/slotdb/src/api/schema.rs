@@ -228,7 +228,7 @@ impl Database {
         Ok(tables.flat_map(|info| info.indexes).find(|info| *info.name == *index))
     }
 
-    async fn change_schema(&self, operation: Operation) -> Result<Position> {
+    pub(super) async fn change_schema(&self, operation: Operation) -> Result<Position> {
         Ok(self.commit_schema_change(operation).await?.position)
     }
 

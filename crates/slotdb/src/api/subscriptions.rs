@@ -5,7 +5,7 @@
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use slotdb_format::limits::MAX_WATCH_WAIT;
-use slotdb_format::model::{Query, QueryResult, WatchQuery};
+use slotdb_format::model::{Operation, Query, QueryResult, WatchQuery};
 use tokio::time::Instant;
 
 use super::schema::MAX_INDEX_POLL_INTERVAL;
@@ -139,9 +139,13 @@ impl Database {
     /// Waits until no subscription lacks a change up to `position`, or up to now, and moves each to that position.
     /// Returns the position that a purge may name; `None`, for its own, only if there is no subscription.
     pub(super) async fn advance_subscriptions(&self, position: Option<Position>) -> Result<Option<Position>> {
-        let (end, deadline) = (self.read_log_end().await?.0, Instant::now().checked_add(self.timeout));
-        let target = position.unwrap_or(end);
-        check_position(target, end)?;
+        let target = match position {
+            Some(position) => check_position(position, self.read_log_end().await?.0).map(|()| position)?,
+            None if self.load_subscriptions().await?.is_empty() => return Ok(None),
+            // This purge erases nothing, but follows the removal of the expired rows.
+            None => self.change_schema(Operation::Purge { position: Some(Position(0)) }).await?,
+        };
+        let deadline = Instant::now().checked_add(self.timeout);
         loop {
             let subscriptions = self.load_subscriptions().await?;
             let advance = async |subscription: &Subscription| {
@@ -156,7 +160,7 @@ impl Database {
             };
             let problems = Vec::from_iter(try_join_all(subscriptions.iter().map(advance)).await?.into_iter().flatten());
             if problems.is_empty() {
-                return Ok(if subscriptions.is_empty() { position } else { Some(target) });
+                return Ok(Some(target));
             }
             if deadline.is_some_and(|deadline| Instant::now() > deadline) {
                 let problems = problems.join("; ");
