@@ -17,4 +17,9 @@ The tests of the store routes [fail on a few other seeds](../store-routes.md). A
 
 - `SnapshotRead`: 140021666.
 - `Erasure`: 140003525 and 140041640.
-- `Progress`: 140002021, 140005797, 140007500, 140012685, 140017065, 140021752, 140023346, 140024136, 140033008, 140041060, 140044890, 140045461, 140054606, 140057789, 140058857, 140063405, 140090800, 140092273, 140094353, 140095591, 140098458.
+- `Progress`, with what the last 10 s show:
+  - 140007500, 140058857 and 140090800: writes are refused at the memory limit while a follower's PUTs fail.
+  - 140023346: the same, while a follower cannot reach the leader.
+  - 140054606, 140063405 and 140095591: a leader without a cache makes 90 to 190 GETs of tables a second, and answers almost nothing.
+  - 140002021: with 6 pending requests allowed, the aborts of a client's backlog starve its next write.
+  - 140045461: the leader hears no peer, and the third node has lost the store. 140094353: a zonal leader's regional PUTs of the log fail.

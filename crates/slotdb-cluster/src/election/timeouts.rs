@@ -252,9 +252,10 @@ impl Timeouts {
         self.get_store_timeout() * 4 + self.get_detection_delay()
     }
 
-    /// A node whose requests have no answer on any route for this long has lost the store.
+    /// A node whose requests have no answer on any route for this long has lost the store. Only an answer lowers the
+    /// estimate of the latency, so the limit stops a little above the time after which a request fails anyway.
     pub fn get_silence_limit(&self) -> Duration {
-        (self.get_commit_timeout() * 2).max(MAX_TOLERANCE)
+        (self.get_commit_timeout() * 2).clamp(MAX_TOLERANCE, MAX_TOLERANCE * 2)
     }
 
     /// A standby notices a failure and completes its takeover within this time.
@@ -356,5 +357,15 @@ mod tests {
     fn inherited_delay_expires_while_replaced_leaders_restart() {
         let longest_delay = get_longest_delay_after_restarts(5000);
         assert!(longest_delay < MIN_TOLERANCE, "longest_delay is still {longest_delay:?}");
+    }
+
+    #[test]
+    fn slow_answers_raise_the_silence_limit_to_4_s_at_most() {
+        let mut timeouts = Timeouts::new(Instant(0));
+        let limits_s = [50, 400, 3000].map(|put_latency_ms| {
+            timeouts.set_put_latency(Duration::from_millis(put_latency_ms));
+            timeouts.get_silence_limit().as_secs()
+        });
+        assert_eq!(limits_s, [2, 3, 4]);
     }
 }
