@@ -16,7 +16,6 @@ The tests of the store routes [fail on a few other seeds](../store-routes.md). A
 ## Seeds that fail at `b66bfe37`, not traced
 
 - `SnapshotRead`: 140021666.
-- `Erasure`: 140003525 and 140041640.
 - `Progress`, with what the last 10 s show:
   - 140007500, 140058857 and 140090800: writes are refused at the memory limit while a follower's PUTs fail.
   - 140023346: the same, while a follower cannot reach the leader.

@@ -11,8 +11,8 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use super::merge::Merge;
 use super::output::JobContext;
 use super::summary::limit_samples;
-use super::{ALL_KEYS, KeySpan, MergeDispatcher, MergeJob, TableRun, get_overlapping, sum_table_bytes};
-use crate::table::TableError;
+use super::{ALL_KEYS, KeySpan, MergeDispatcher, MergeJob, TableRun, get_next_key, get_overlapping, sum_table_bytes};
+use crate::table::{TableError, TableInfo};
 
 /// For each node. A task holds the read buffers of its runs and two tables.
 const PARALLELISM: usize = 3;
@@ -36,7 +36,7 @@ impl Compaction {
         context: Arc<JobContext>,
         dispatcher: Option<Arc<dyn MergeDispatcher>>,
     ) -> Result<Vec<TableRun>, TableError> {
-        if let Some(step_end) = self.find_split_keys(context.config.step_bytes).into_iter().next() {
+        if let Some(step_end) = self.find_step_end(context.config.step_bytes) {
             self.span.end = step_end;
         }
         let (run_indexes, merges): (Vec<usize>, Vec<Merge>) =
@@ -98,10 +98,26 @@ impl Compaction {
         merges
     }
 
+    /// The lowest key inside the span before which tables of `step_bytes` end. The tables that cross it do not count,
+    /// since a step may take only one entry of each.
+    fn find_step_end(&self, step_bytes: u64) -> Option<StateKey> {
+        let mut tables = self.list_tables();
+        tables.sort_by_key(|info| &info.last_key);
+        let (mut byte_count, (_, leading_tables)) = (0, tables.split_last()?);
+        let last_table = leading_tables.iter().find(|info| {
+            byte_count += info.byte_count;
+            byte_count >= step_bytes
+        })?;
+        Some(get_next_key(&last_table.last_key)).filter(|key| *key < self.span.end)
+    }
+
+    fn list_tables(&self) -> Vec<&TableInfo> {
+        self.runs.iter().flat_map(|run| get_overlapping(run, &self.span)).map(|(_, info)| info).collect()
+    }
+
     /// Ascending keys inside the span that divide its tables into parts of about `part_bytes`.
     fn find_split_keys(&self, part_bytes: u64) -> Vec<StateKey> {
-        let mut tables: Vec<_> =
-            self.runs.iter().flat_map(|run| get_overlapping(run, &self.span)).map(|(_, info)| info).collect();
+        let mut tables = self.list_tables();
         tables.sort_by_key(|info| &info.first_key);
         let (mut split_keys, mut byte_count) = (Vec::new(), 0);
         for info in tables {

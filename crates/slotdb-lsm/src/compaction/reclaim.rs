@@ -68,37 +68,47 @@ pub(super) fn find_dense_span(
 
 /// A span of the tables of `runs` that are due for a compaction at `head`. `runs` end with the oldest run.
 ///
-/// A compaction executes only the first step of its span. So the span starts late enough for that step to reach the
-/// table that has been due longest, and lower keys that are rewritten between the steps cannot starve that table.
+/// A compaction executes only the first step of its span. So the span starts late enough for that step to reach the lowest
+/// table that has been due at least half as long as any other. The steps thus follow the key order, and low keys that
+/// are rewritten between them restart the pass only at doubling intervals.
 pub(super) fn find_aged_span(runs: &[TableRun], head: &TreeHead, config: &TreeConfig) -> Option<KeySpan> {
     let mut due_tables: Vec<_> =
-        iter_due_times(runs, head, config).filter(|(due_at, _)| *due_at <= head.time).collect();
-    due_tables.sort_by_key(|(_, info)| &info.first_key);
-    let (oldest_index, (_, oldest)) = due_tables.iter().enumerate().min_by_key(|(_, (due_at, _))| *due_at)?;
-    let start_index = due_tables[..oldest_index].partition_point(|(_, info)| {
-        let span = info.first_key.clone()..get_next_key(&oldest.first_key);
+        iter_due_times(runs, head, config).filter(|(due_at, ..)| *due_at <= head.time).collect();
+    due_tables.sort_by_key(|(.., info)| &info.first_key);
+    let first_due_at = due_tables.iter().map(|(due_at, ..)| *due_at).min()?;
+    let due_since = if first_due_at.0 == 0 { head.erased_time.unwrap_or_default() } else { first_due_at };
+    let target_index = due_tables.iter().position(|(due_at, ..)| due_at.0 <= due_since.0.midpoint(head.time.0))?;
+    let target_end = get_next_key(&due_tables[target_index].2.first_key);
+    let start_index = due_tables[..target_index].partition_point(|(.., info)| {
+        let span = info.first_key.clone()..target_end.clone();
         sum_table_bytes(runs.iter().flat_map(|run| get_overlapping(run, &span))) >= config.step_bytes
     });
-    get_span(due_tables[start_index..].iter().map(|(_, info)| *info))
+    get_span(due_tables[start_index..].iter().map(|(.., info)| *info))
 }
 
-/// The tables that may hold or hide garbage or are of format 1, each with the time at which it is due for a compaction.
+/// The index of the newest run that has a due table. Its garbage is gone only after a compaction of all runs from there on.
+pub(super) fn find_newest_due_run(runs: &[TableRun], head: &TreeHead, config: &TreeConfig) -> Option<usize> {
+    iter_due_times(runs, head, config).find(|(due_at, ..)| *due_at <= head.time).map(|(_, run_index, _)| run_index)
+}
+
+/// The tables that may hold or hide garbage or are of format 1, each with the time at which it is due for a compaction
+/// and the index of its run.
 pub(super) fn iter_due_times<'a>(
     runs: &'a [TableRun],
     head: &'a TreeHead,
     config: &TreeConfig,
-) -> impl Iterator<Item = (Timestamp, &'a TableInfo)> + use<'a> {
+) -> impl Iterator<Item = (Timestamp, usize, &'a TableInfo)> + use<'a> {
     let rewrite_ms = sum_table_bytes(runs.iter().flatten()) * 1000 / config.rewrite_bytes_per_second;
     let max_age_ms = rewrite_ms.clamp(config.min_garbage_age_ms, config.max_garbage_age_ms);
     let tables = runs.iter().enumerate().flat_map(|(index, run)| run.iter().map(move |(_, info)| (index, info)));
     tables.filter_map(move |(run_index, info)| {
         if info.format == TableFormat::Format1 {
-            return Some((Timestamp(0), info));
+            return Some((Timestamp(0), run_index, info));
         }
         let is_clean =
             run_index + 1 == runs.len() && info.removal_count == 0 && !has_pending_tombstone(info, &head.tombstones);
         let written_at = info.summary.written_at;
         let due_at = if Some(written_at) <= head.erased_time { 0 } else { written_at.0.saturating_add(max_age_ms) };
-        (!is_clean).then_some((Timestamp(due_at), info))
+        (!is_clean).then_some((Timestamp(due_at), run_index, info))
     })
 }

@@ -8,9 +8,14 @@ use super::{TableRun, TreeConfig, sum_table_bytes};
 /// A run belongs to the tier of the next newer ones unless it is this many times their largest.
 const MAX_SIZE_RATIO: u64 = 3;
 
-/// The indexes of consecutive `runs` to merge. The runs for which `is_busy` holds are in a compaction.
-pub(super) fn select_tier(runs: &[TableRun], is_busy: &[bool], config: &TreeConfig) -> Option<Range<usize>> {
-    let is_idle = |indexes: &Range<usize>| !is_busy[indexes.clone()].contains(&true);
+/// The indexes of consecutive `runs` to merge, among the first `run_count`. The runs for which `is_busy` holds are in a compaction.
+pub(super) fn select_tier(
+    runs: &[TableRun],
+    is_busy: &[bool],
+    run_count: usize,
+    config: &TreeConfig,
+) -> Option<Range<usize>> {
+    let is_idle = |indexes: &Range<usize>| indexes.end <= run_count && !is_busy[indexes.clone()].contains(&true);
     let sizes: Vec<u64> = runs.iter().map(sum_table_bytes).collect();
     let sum_sizes = |indexes: &Range<usize>| sizes[indexes.clone()].iter().sum::<u64>();
     let mut is_excluded = is_busy.to_vec();
@@ -21,9 +26,9 @@ pub(super) fn select_tier(runs: &[TableRun], is_busy: &[bool], config: &TreeConf
         is_excluded[indexes].fill(true);
     }
 
-    for start in 0..runs.len() {
+    for start in 0..run_count {
         let (mut end, mut largest_bytes) = (start, sizes[start].max(config.get_negligible_bytes()));
-        while end < runs.len().min(start + 2 * config.merge_width)
+        while end < run_count.min(start + 2 * config.merge_width)
             && !is_excluded[end]
             && sizes[end] <= MAX_SIZE_RATIO * largest_bytes
         {

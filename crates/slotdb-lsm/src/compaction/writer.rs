@@ -16,14 +16,14 @@ use slotdb_format::time::Timestamp;
 use super::flush::flush_rows;
 use super::job::Compaction;
 use super::output::JobContext;
-use super::reclaim::{find_aged_span, find_dense_span, iter_due_times};
+use super::reclaim::{find_aged_span, find_dense_span, find_newest_due_run, iter_due_times};
 use super::summary::get_weight;
 use super::tiers::select_tier;
 use super::{ALL_KEYS, MergeDispatcher, RowSource, RunWriter, Spawner, TableRun, TreeConfig, TreeHead, get_span};
 use crate::table::{Manifest, TableCache, TableError, TableName};
 use crate::{BaseReader, RangeTombstones};
 
-/// Bounds the memory of compactions. Sustained load keeps one running in each tier.
+/// Bounds the memory of compactions. Sustained load keeps one running in each tier. One for due garbage may be added.
 const MAX_JOB_COUNT: usize = 4;
 
 pub struct WrittenTree {
@@ -109,7 +109,7 @@ impl TreeWriter {
         let compaction_due_at =
             if has_pending_job { Some(Timestamp(0)) } else { self.get_due_time(&runs, &context.head) };
         let has_due_garbage =
-            iter_due_times(&runs, &context.head, &self.run_writer.config).any(|(due_at, _)| due_at.0 == 0);
+            iter_due_times(&runs, &context.head, &self.run_writer.config).any(|(due_at, ..)| due_at.0 == 0);
         Ok(WrittenTree { manifest: Manifest { runs }, settled_below, compaction_due_at, has_due_garbage })
     }
 
@@ -135,8 +135,13 @@ impl TreeWriter {
         let mut is_busy = vec![false; runs.len()];
         self.jobs.iter().filter_map(|job| job.find_inputs(manifest)).for_each(|indexes| is_busy[indexes].fill(true));
 
+        // Due garbage takes its runs from the tiers, unless they are so many that newer runs could form no tier within the limit.
+        let config = self.run_writer.config;
+        let due_index = find_newest_due_run(runs, &context.head, &config);
+        let has_room = |index: &usize| runs.len() - index + config.merge_width <= config.max_run_count;
+        let tier_run_count = due_index.filter(has_room).unwrap_or(runs.len());
         while self.jobs.len() < MAX_JOB_COUNT
-            && let Some(indexes) = select_tier(runs, &is_busy, &self.run_writer.config)
+            && let Some(indexes) = select_tier(runs, &is_busy, tier_run_count, &config)
         {
             is_busy[indexes.clone()].fill(true);
             let newer_tables = runs[indexes.start..indexes.end - 1].iter().flatten();
@@ -152,8 +157,8 @@ impl TreeWriter {
 
         let oldest_runs = &runs[is_busy.iter().rposition(|is_busy| *is_busy).map_or(0, |index| index + 1)..];
         let time = context.head.time;
-        // The last job is left for a tier, which would otherwise grow until a long step ends.
-        if self.jobs.len() + 1 < MAX_JOB_COUNT
+        // Dense garbage leaves the last job for a tier, which would otherwise grow until a long step ends.
+        if (due_index.is_some() || self.jobs.len() + 1 < MAX_JOB_COUNT)
             && self.get_reclaim_time(oldest_runs, &context.head).is_some_and(|due_at| due_at <= time)
         {
             self.next_reclaim_at = Timestamp(time.0.saturating_add(self.run_writer.config.reclaim_interval_ms));
@@ -209,7 +214,7 @@ impl TreeWriter {
     }
 
     fn get_due_time(&self, runs: &[TableRun], head: &TreeHead) -> Option<Timestamp> {
-        match select_tier(runs, &vec![false; runs.len()], &self.run_writer.config) {
+        match select_tier(runs, &vec![false; runs.len()], runs.len(), &self.run_writer.config) {
             Some(_) => Some(Timestamp(0)),
             None => self.get_reclaim_time(runs, head),
         }
@@ -217,7 +222,7 @@ impl TreeWriter {
 
     /// When `runs`, which end with the oldest, are next searched for garbage.
     fn get_reclaim_time(&self, runs: &[TableRun], head: &TreeHead) -> Option<Timestamp> {
-        let aged_at = iter_due_times(runs, head, &self.run_writer.config).map(|(due_at, _)| due_at).min()?;
+        let aged_at = iter_due_times(runs, head, &self.run_writer.config).map(|(due_at, ..)| due_at).min()?;
         let tables = runs.iter().flatten();
         let is_searched =
             tables.clone().map(|(name, _)| name).eq(&self.searched.0) && head.tombstones == self.searched.1;

@@ -7,7 +7,7 @@ use slotdb_lsm::compaction::TreeConfig;
 use crate::tree::{TestTree, create_config, create_key, draw_value};
 
 const MINUTE_MS: u64 = 60_000;
-const DAY_MS: u64 = 24 * 60 * MINUTE_MS;
+pub const DAY_MS: u64 = 24 * 60 * MINUTE_MS;
 
 /// As in a large database, no garbage reaches the age limit within a day.
 fn create_tree() -> (TestTree, StdRng) {
@@ -15,7 +15,7 @@ fn create_tree() -> (TestTree, StdRng) {
 }
 
 /// Rows 0 to `row_count` of keyspace 1, in a single run.
-fn load_rows(tree: &mut TestTree, random: &mut StdRng, row_count: u32, get_length: fn(u32) -> usize) {
+pub fn load_rows(tree: &mut TestTree, random: &mut StdRng, row_count: u32, get_length: fn(u32) -> usize) {
     tree.publish_writes((0..row_count).map(|number| (create_key(1, number), draw_value(random, get_length(number)))));
 }
 
@@ -155,53 +155,4 @@ fn a_single_deleted_or_overwritten_row_is_gone_at_the_age_limit() {
     tree.assert_contents();
     assert_eq!((tree.count_entries(), tree.published.compaction_due_at), (9998, None));
     assert!(get_write_amplification(&tree) < 1.1, "only the tables with those rows are rewritten");
-}
-
-/// Deletes a row in each table of a 10 MB tree, which takes five steps to compact. Each later checkpoint
-/// rewrites a lower key. Returns how many checkpoints the removals outlast, up to 100.
-fn count_checkpoints_with_removals(config: TreeConfig, is_purged: bool) -> usize {
-    let (mut tree, mut random) = (TestTree::new(config), StdRng::seed_from_u64(7));
-    load_rows(&mut tree, &mut random, 10_000, |_| 1000);
-    tree.publish_writes((0..10_000).step_by(50).map(|number| (create_key(1, number), None)));
-    tree.head.erased_time = is_purged.then_some(tree.head.time);
-    let has_removal = |_: &usize| {
-        tree.publish_writes([(create_key(0, 0), draw_value(&mut random, 10))]);
-        tree.assert_contents();
-        tree.iter_tables().any(|(_, info)| info.removal_count > 0)
-    };
-    (0..100).take_while(has_removal).count()
-}
-
-/// No tier forms, and the table of each checkpoint is due at the next search.
-fn create_aging_config() -> TreeConfig {
-    TreeConfig {
-        merge_width: 1000,
-        max_run_count: 4000,
-        min_garbage_age_ms: 0,
-        max_garbage_age_ms: 0,
-        ..create_config()
-    }
-}
-
-#[test]
-fn a_rewritten_low_key_does_not_starve_tables_that_are_due_by_age() {
-    let checkpoint_count = count_checkpoints_with_removals(create_aging_config(), false);
-    assert!((4..20).contains(&checkpoint_count), "{checkpoint_count} checkpoints");
-}
-
-#[test]
-fn a_rewritten_low_key_does_not_starve_the_tables_of_a_purge() {
-    let checkpoint_count = count_checkpoints_with_removals(create_aging_config(), true);
-    assert!((4..20).contains(&checkpoint_count), "{checkpoint_count} checkpoints");
-}
-
-#[test]
-fn one_step_takes_the_due_tables_below_the_one_that_is_due_longest() {
-    let config = TreeConfig { merge_width: 1000, min_garbage_age_ms: DAY_MS, ..create_config() };
-    let (mut tree, mut random) = (TestTree::new(config), StdRng::seed_from_u64(7));
-    load_rows(&mut tree, &mut random, 1000, |_| 1000);
-    (0..10).rev().for_each(|index| tree.publish_writes([(create_key(1, index * 100), None)]));
-    tree.head.time.0 += DAY_MS;
-    (0..2).for_each(|_| tree.publish_writes([]));
-    assert_eq!((tree.get_run_count(), tree.count_entries()), (1, 990));
 }

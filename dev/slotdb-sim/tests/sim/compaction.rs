@@ -9,7 +9,7 @@ use slotdb_format::model::MutationKind;
 use slotdb_format::store::{LOG_DIRECTORY, ObjectName, PutCondition};
 use slotdb_format::time::Timestamp;
 use slotdb_sim::environment::{Bucket, Command, CommandResult};
-use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
+use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target, run_scenario};
 use slotdb_sim::workload::{SEATS, create_mutation, create_schema, create_transaction, create_value};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -75,5 +75,13 @@ fn deleted_rows_leave_the_bucket_of_an_idle_cluster() {
         assert!(table.is_none() && slot.as_ref().is_none_or(|bytes| *bytes == FENCE_OBJECT[..]));
         assert!(bucket.list_objects(LOG_DIRECTORY, None).len() <= slot_count + usize::from(slot.is_some()));
         simulation.run_to_end().unwrap();
+    }
+}
+
+/// Each ends its workload with tiers that take dozens of steps to merge.
+#[test]
+fn a_backlog_of_merges_does_not_delay_erasure() {
+    for seed in [140_003_525, 140_041_640] {
+        run_scenario(Scenario::from_seed(seed)).unwrap();
     }
 }
