@@ -106,6 +106,7 @@ impl Ingress {
                 submissions: Default::default(),
                 segments: SegmentWriter::new(config),
                 generation: 0,
+                is_leader_unreachable: false,
             },
             is_forward_due: false,
             forwarded_at: Instant(0),
@@ -365,7 +366,7 @@ impl Ingress {
         }
         self.acknowledge_confirmed(now, replica, effects);
         let is_unreachable = health == LeaderHealth::Unreachable;
-        if is_unreachable && self.health != health {
+        if std::mem::replace(&mut self.forward_queue.is_leader_unreachable, is_unreachable) != is_unreachable {
             self.sweep.request_sweep();
         }
         self.health = health;

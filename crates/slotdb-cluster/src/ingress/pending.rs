@@ -25,6 +25,8 @@ pub(super) struct ForwardQueue {
     pub segments: SegmentWriter,
     /// Incremented when every forwarded submission must be sent again.
     pub generation: u32,
+    /// Every submission goes to the inbox with its values, so none gets a segment.
+    pub is_leader_unreachable: bool,
 }
 
 /// Where the leader gets a submission's values.
@@ -138,7 +140,8 @@ impl Pending {
 
     /// As [`Self::forward`], with a `copy` of the submission.
     pub fn forward_copy(&mut self, now: Instant, copy: EncodedSubmission, queue: &mut ForwardQueue) {
-        if !self.is_expired(now) {
+        let waits_for_inbox = queue.is_leader_unreachable && self.may_need_segment(&queue.segments);
+        if !self.is_expired(now) && !waits_for_inbox {
             let deadline = if self.is_stored() { Instant::NEVER } else { self.deadline };
             let timeout_ms = get_timeout_ms(now, deadline.min(now + MAX_ATTEMPT_TIMEOUT));
             (self.forwarding, self.renewed_at) = (Forwarding::Sent { generation: queue.generation }, now);
@@ -171,6 +174,11 @@ impl Pending {
         self.values = ValuePlacement::Storing;
         segments.add_submission(copy, self.is_urgent);
         None
+    }
+
+    fn may_need_segment(&self, segments: &SegmentWriter) -> bool {
+        segments.is_enabled()
+            && (matches!(self.values, ValuePlacement::Undecided { .. }) || self.has_expired_segment(segments.log_time))
     }
 
     /// The leader drops such an attempt without a verdict.

@@ -85,9 +85,11 @@ impl Ingress {
     }
 
     fn needs_route(&self, pending: &Pending) -> bool {
-        let needs_inbox = !pending.is_forwarded() || self.health == LeaderHealth::Unreachable;
-        pending.accounted.has_credit()
-            && (!pending.is_checked(self.state_generation) || (needs_inbox && !pending.uses_inbox()))
+        let needs_path = match self.health {
+            LeaderHealth::Unreachable => !pending.uses_inbox(),
+            _ => !pending.is_forwarded() && !pending.is_storing() && !pending.is_stored(),
+        };
+        pending.accounted.has_credit() && (!pending.is_checked(self.state_generation) || needs_path)
     }
 
     fn sweep_submission(&mut self, now: Instant, intent_id: IntentId, replica: &mut Replica, effects: &mut Effects) {

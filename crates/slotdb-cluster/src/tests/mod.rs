@@ -9,5 +9,6 @@ pub(crate) mod purges;
 mod resume_record;
 pub(crate) mod script;
 mod seals;
+mod segments;
 mod skipped_entries;
 mod upgrades;

@@ -269,6 +269,7 @@ impl Script {
             Output::Send {
                 message: message @ (PeerMessage::Forward { .. } | PeerMessage::ReserveKeys { .. }), ..
             } => self.write_messages.push(message),
+            Output::BuildSegment(job) => self.give_input(Input::SegmentBuilt(job.execute())),
             Output::StartScheduler { operation_id, .. } => self.scheduler_id = Some(operation_id),
             Output::Store { request: StoreRequest::Get(name) | StoreRequest::Put { name, .. }, .. }
                 if self.hanging_name == Some(name) => {}
