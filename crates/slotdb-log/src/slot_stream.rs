@@ -261,8 +261,8 @@ impl SlotStream {
             self.missing_slots.entry(slot_number).and_modify(|missing| missing.in_flight_count -= 1);
         }
         match (tag, response) {
-            (StreamTag::Put { slot_number, sent_at, .. }, StoreResponse::Done) => {
-                self.pacer.record_put_success(now, sent_at);
+            (StreamTag::Put { slot_number, sent_at, byte_count }, StoreResponse::Done) => {
+                self.pacer.record_put_success(now, sent_at, byte_count);
                 return self.mark_landed(slot_number);
             }
             (StreamTag::Put { slot_number, .. }, StoreResponse::ConditionFailed) => {

@@ -3,14 +3,15 @@
 //! A write commits with the first slot that lands with its batch, so more slots and repeats shorten its latency
 //! as far as later PUTs overtake earlier ones. The interval is the longest that one of these asks for:
 //! - the load, which must pay for each slot with its entries;
-//! - the store's latency, if PUTs land in order or the byte limit leaves few repeats;
+//! - the store's latency, if PUTs land in order, or the byte limit leaves few repeats and larger PUTs are no slower;
 //! - the request limit, which is `slot_interval` unless the store throttles.
 //!
-//! `journal/slot-rate.md` has the measurements behind each rule.
+//! `journal/slot-rate.md` and `journal/slot-size.md` have the measurements behind each rule.
 
 mod budget;
 mod load;
 mod put_latency;
+mod size_cost;
 
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use slotdb_format::time::Instant;
 use self::budget::RepeatBudget;
 use self::load::LoadEstimator;
 use self::put_latency::PutLatency;
+use self::size_cost::SizeCost;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct SlotPolicy {
@@ -74,6 +76,14 @@ const MIN_REPEAT_SLOT_COUNT: u32 = 4;
 const DELAYED_COPY_COUNT: usize = 4;
 /// An overdue batch takes at most this fraction of the unused bytes, which leaves some for the next slots.
 const OVERDUE_SHARE_DIVISOR: usize = 8;
+/// Repeats up to this size add little to any store's latency, so the cost of size limits only larger ones.
+const FREE_REPEAT_BYTES: usize = 64 << 10;
+/// With this many free repeats, the cost of size decides nothing, and no slot is spent on measuring it.
+const AMPLE_REPEAT_COUNT: usize = 12;
+/// The n-th repeat slows its PUT by elasticity / n, and the further chance gains about this / n².
+const REPEAT_GAIN: f64 = 1.0;
+/// The interval may exceed the shortest by this / elasticity in order to save requests.
+const STRETCH_ELASTICITY: f64 = 0.1;
 
 /// Applies a [`SlotPolicy`] to the observed load and to the store's responses.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -83,6 +93,7 @@ pub(crate) struct Pacer {
     pub is_link_queueing: bool,
     load: LoadEstimator,
     puts: PutLatency,
+    size_cost: SizeCost,
     budget: RepeatBudget,
     /// When the last slot was due, if it started about then.
     last_slot_at: Option<Instant>,
@@ -99,6 +110,7 @@ impl Pacer {
             is_link_queueing: false,
             load: LoadEstimator::default(),
             puts: PutLatency::new(policy.initial_put_latency),
+            size_cost: SizeCost::new(),
             budget: RepeatBudget::new(policy.get_max_bytes_in(policy.initial_put_latency), interval_range),
             last_slot_at: None,
             last_burst_at: None,
@@ -143,6 +155,9 @@ impl Pacer {
         // A slow store is no reason for fewer slots: they would be larger, and so slower still.
         let spread_interval =
             if self.get_min_copy_count() > 1 { shortest } else { latency.mul_f64(new_share.min(1.0) / 2.0) };
+        // Fewer slots are larger. If that makes them slower, a longer interval would lengthen itself.
+        let max_stretch = (STRETCH_ELASTICITY / self.size_cost.get_elasticity()).min(MAX_SLOTS_PER_LATENCY.into());
+        let spread_interval = spread_interval.min(shortest.mul_f64(max_stretch));
         in_order_interval.max(spread_interval).clamp(shortest, longest)
     }
 
@@ -190,6 +205,7 @@ impl Pacer {
         let count_older = |age: Duration| batches.partition_point(|(sent_at, _)| now - *sent_at > age);
         let recent_start = count_older(self.get_repeat_age()).saturating_sub(1);
         let overdue_end = count_older(self.get_hedge_delay()).min(recent_start);
+        let recent_start = batches.len() - self.count_useful_repeats(&batches[recent_start..]);
         let recent = (recent_start..batches.len()).rev().map(|index| (index, (1..=batches.len() - index).sum()));
         let required_start = batches.len().saturating_sub(self.get_min_copy_count() - 1);
         let (mut unused_bytes, mut indexes) = (self.budget.get_unused_bytes(), Vec::new());
@@ -201,6 +217,22 @@ impl Pacer {
         }
         indexes.sort_unstable();
         indexes
+    }
+
+    /// How many of the newest of the `recent` batches gain more from a further copy than its size costs.
+    fn count_useful_repeats(&self, recent: &[(Instant, usize)]) -> usize {
+        let totals = recent.iter().rev().scan(0, |total, (_, byte_count)| {
+            *total += byte_count;
+            Some(*total)
+        });
+        let free_count = totals.take_while(|total| *total <= FREE_REPEAT_BYTES).count();
+        if free_count >= recent.len().min(AMPLE_REPEAT_COUNT) {
+            return recent.len();
+        } else if self.size_cost.is_probe_due() {
+            return self.get_min_copy_count().min(recent.len() + 1) - 1;
+        }
+        let paid_count = (REPEAT_GAIN / self.size_cost.get_elasticity()) as usize;
+        paid_count.max(free_count).max(DELAYED_COPY_COUNT - 1).min(recent.len())
     }
 
     /// By how much recent PUTs were slower than usual.
@@ -222,6 +254,7 @@ impl Pacer {
         // The cap keeps an idle period from hiding the load that follows it.
         self.load.record_slot(gap.min(self.policy.max_slot_wait * 2), entry_count, byte_count);
         self.budget.record_request(slot_at);
+        self.size_cost.record_slot();
         if entry_count > 1 {
             self.last_burst_at = Some(now);
         }
@@ -239,7 +272,8 @@ impl Pacer {
         self.budget.record_put_end(byte_count, self.is_link_queueing, self.policy.get_max_bytes_in(self.puts.baseline));
     }
 
-    pub fn record_put_success(&mut self, now: Instant, sent_at: Instant) {
+    pub fn record_put_success(&mut self, now: Instant, sent_at: Instant, byte_count: usize) {
+        self.size_cost.record_put(byte_count, now - sent_at);
         let elapsed = now - std::mem::replace(&mut self.last_success_at, now);
         if self.puts.record_put(now - sent_at, if self.is_link_queueing { Duration::ZERO } else { elapsed }) {
             self.budget.halve_byte_limit(self.get_new_bytes_in_flight() * DELAYED_COPY_COUNT);

@@ -100,6 +100,18 @@ fn high_load_gets_fewer_slots_and_repeats() {
     }
 }
 
+/// The floors are 26.4 / 37 and 31 / 44 ms. At 14 MB/s, slots that fill the byte limit give about twice that.
+#[test]
+fn high_load_keeps_its_slots_small_if_size_costs_time() {
+    for (entry_bytes, max_p99_ms) in [(80, 41.0), (140, 49.0)] {
+        let report = run_with(|scenario| {
+            (scenario.load, scenario.entry_bytes) = (Load::Open(100_000.0), entry_bytes);
+            scenario.sample_latency_ms = sample_size_dependent_ms;
+        });
+        assert_report!(report, report.p99_ms < max_p99_ms && report.put_rate > 990.0 && report.copy_count < 9.0);
+    }
+}
+
 /// Without the queue's report the writer has only the latency of its PUTs, as a leader without followers does.
 #[test]
 fn repeats_yield_to_a_slow_link() {
@@ -178,7 +190,7 @@ fn lasting_rise_in_latency_counts_as_delay_only_while_the_link_queues() {
             pacer.is_link_queueing = is_queueing;
             for _ in 0..put_count {
                 sent_at = sent_at + Duration::from_millis(10);
-                pacer.record_put_success(sent_at + Duration::from_millis(latency_ms), sent_at);
+                pacer.record_put_success(sent_at + Duration::from_millis(latency_ms), sent_at, 1000);
             }
         }
         let delay = pacer.get_put_delay();
