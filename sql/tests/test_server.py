@@ -3,17 +3,19 @@
 import json
 import os
 import re
+import socket
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from datetime import UTC, date, datetime
 from pathlib import Path
 
 import psycopg
 import pytest
 from psycopg import errors, pq
+from psycopg.conninfo import conninfo_to_dict
 
 from harness.servers import ENVIRONMENT, SLOTDB_SQL, run_cluster, run_server, run_sql_server, wait_until
 
@@ -170,6 +172,25 @@ def test_a_query_stops_when_its_client_leaves(cluster):
         psycopg.connect(url).close()
 
 
+def test_only_connections_that_have_logged_in_count_toward_the_limit(cluster):
+    with run_sql_server(*cluster.flags, "--max-connections=1") as connection_string, ExitStack() as stack:
+        address = ("127.0.0.1", int(conninfo_to_dict(connection_string)["port"]))
+        silent = [stack.enter_context(socket.create_connection(address, timeout=10)) for _ in range(129)]
+        # The oldest is closed before the login timeout of 15 s.
+        assert silent[0].recv(1) == b""
+        connection = stack.enter_context(psycopg.connect(connection_string, autocommit=True))
+        with pytest.raises(psycopg.OperationalError, match="--max-connections is 1"):
+            psycopg.connect(connection_string)
+        silent += [stack.enter_context(socket.create_connection(address)) for _ in range(129)]
+        # A cancel request needs a connection of its own.
+        rows = connection.cursor().stream("SELECT value FROM generate_series(1, 1000000000000000) value")
+        next(rows)
+        connection.cancel_safe()
+        with pytest.raises(errors.QueryCanceled):
+            for _ in rows:
+                pass
+
+
 def test_the_memory_limit_fails_only_the_query(cluster, create_table):
     table = create_table({key: {"text": "x" * 1000} for key in range(3000)})
     with (
@@ -186,6 +207,7 @@ def test_the_memory_limit_fails_only_the_query(cluster, create_table):
             with pytest.raises(errors.OutOfMemory, match="--memory-limit-mib"):
                 connection.execute(query)
         assert connection.execute("SELECT repeat('ab', 2), lpad('1', 3, '0')").fetchall() == [("abab", "001")]
+        assert connection.execute("SELECT sum(i) OVER () FROM generate_series(1, 2) i").fetchall() == [(3,), (3,)]
         assert connection.execute("SELECT 2 UNION SELECT 1 ORDER BY 1").fetchall() == [(1,), (2,)]
 
 
@@ -219,6 +241,16 @@ def test_a_large_value_in_every_row_stays_within_the_memory_limit(cluster, index
             connection.execute(LARGE_VALUE_QUERIES[index])
         peak_kib = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{server.process.pid}/status").read_text())[1]
         assert int(peak_kib) < 500_000
+
+
+@pytest.mark.parametrize("call", ["sum(i)", "lead(i, 1000000000)"])
+def test_the_rows_of_a_window_count_toward_the_memory_limit(cluster, call):
+    with (
+        run_sql_server(*cluster.flags, "--memory-limit-mib=4") as connection_string,
+        psycopg.connect(connection_string) as connection,
+        pytest.raises(errors.OutOfMemory, match="the rows of a window"),
+    ):
+        connection.execute(f"SELECT {call} OVER () FROM generate_series(1, 1000000) i LIMIT 1")
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,4 @@
-//! An operator between the others, with three jobs.
+//! An operator between the others, with four jobs.
 //!
 //! - It hides which columns are constant or equal. DataFusion would keep that knowledge across an outer join or a
 //!   rollup, which add NULLs, and omit sort keys by it.
@@ -6,11 +6,14 @@
 //!   merge an outer sort and its limit with an inner one, across an `OFFSET` or a filter.
 //! - It counts the text of a batch against the memory limit. Text is stored as views, so a constant or a joined row is
 //!   stored once, but a sort, a group or a file writer copies it for each row, and counts that only afterwards.
+//! - It counts the whole input of a window, whose operator counts nothing and may buffer all of it.
 
 use std::fmt;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
@@ -50,11 +53,53 @@ fn insert_boundaries(node: Arc<dyn ExecutionPlan>, keeps_order: bool) -> Result<
     Ok(if is_sort && keeps_order || is_partial { node } else { BoundaryExec::wrap(node, keeps_order) })
 }
 
-fn count_bytes(array: &ArrayRef) -> usize {
+/// Must run last, since other rules put a sort below a window.
+#[derive(Debug)]
+pub struct CountWindowInputs;
+
+impl PhysicalOptimizerRule for CountWindowInputs {
+    fn name(&self) -> &str {
+        "CountWindowInputs"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+
+    fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _config: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {
+        let count_input = |node: Arc<dyn ExecutionPlan>| {
+            if !node.name().ends_with("WindowAggExec") {
+                return Ok(Transformed::no(node));
+            }
+            let column_count = node.schema().fields().len();
+            node.map_children(|input| {
+                let window_function_count = Some(column_count - input.schema().fields().len());
+                let properties = input.properties().clone();
+                Ok(Transformed::yes(Arc::new(BoundaryExec {
+                    input,
+                    properties,
+                    keeps_order: true,
+                    window_function_count,
+                }) as _))
+            })
+        };
+        Ok(plan.transform_up(count_input)?.data)
+    }
+}
+
+fn count_text_bytes(array: &ArrayRef) -> usize {
     let views = array.as_string_view_opt().map(|texts| texts.views());
     let views = views.or_else(|| Some(array.as_binary_view_opt()?.views()));
     // The low 32 bits of a view are its length.
     views.into_iter().flatten().map(|view| *view as u32 as usize).sum()
+}
+
+/// The size of a copy of `array`, whose buffers other arrays may share.
+fn count_bytes(array: &ArrayRef) -> usize {
+    match array.data_type() {
+        DataType::Utf8View | DataType::BinaryView => array.len() * size_of::<u128>() + count_text_bytes(array),
+        _ => array.to_data().get_slice_memory_size().unwrap_or_else(|_| array.get_array_memory_size()),
+    }
 }
 
 #[derive(Debug)]
@@ -62,6 +107,8 @@ struct BoundaryExec {
     input: Arc<dyn ExecutionPlan>,
     properties: Arc<PlanProperties>,
     keeps_order: bool,
+    /// Set if a window reads this operator.
+    window_function_count: Option<usize>,
 }
 
 impl BoundaryExec {
@@ -69,7 +116,7 @@ impl BoundaryExec {
         let orderings = input.properties().equivalence_properties().oeq_class().iter().filter(|_| keeps_order).cloned();
         let orderings = EquivalenceProperties::new_with_orderings(input.schema(), orderings);
         let properties = Arc::new(PlanProperties::clone(input.properties()).with_eq_properties(orderings));
-        Arc::new(Self { input, properties, keeps_order })
+        Arc::new(Self { input, properties, keeps_order, window_function_count: None })
     }
 }
 
@@ -108,10 +155,25 @@ impl ExecutionPlan for BoundaryExec {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Self::wrap(children.remove(0), self.keeps_order))
+        let input = children.remove(0);
+        Ok(match self.window_function_count {
+            Some(_) => Arc::new(Self { properties: input.properties().clone(), input, ..*self }),
+            None => Self::wrap(input, self.keeps_order),
+        })
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        if let Some(function_count) = self.window_function_count {
+            let reservation = MemoryConsumer::new("the rows of a window").register(context.memory_pool());
+            let batches = self.input.execute(partition, context)?.map(move |batch| {
+                let batch = batch?;
+                // A window concatenates its batches, and collects each result as a scalar.
+                let result_bytes = batch.num_rows() * function_count * size_of::<ScalarValue>();
+                reservation.try_grow(2 * batch.columns().iter().map(count_bytes).sum::<usize>() + result_bytes)?;
+                Ok(batch)
+            });
+            return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)));
+        }
         // A scan has counted its batch, and a filter repeats nothing.
         if matches!(self.input.name(), "StreamingTableExec" | "CooperativeExec" | "FilterExec") {
             return self.input.execute(partition, context);
@@ -119,7 +181,7 @@ impl ExecutionPlan for BoundaryExec {
         let reservation = MemoryConsumer::new("the text of a batch").register(context.memory_pool());
         let batches = self.input.execute(partition, context)?.map(move |batch| {
             let batch = batch?;
-            reservation.try_resize(batch.columns().iter().map(count_bytes).sum())?;
+            reservation.try_resize(batch.columns().iter().map(count_text_bytes).sum())?;
             Ok(batch)
         });
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))

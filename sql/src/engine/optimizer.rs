@@ -14,7 +14,7 @@ use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_optimizer::output_requirements::OutputRequirements;
 use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
 
-use super::boundary::InsertBoundaries;
+use super::boundary::{CountWindowInputs, InsertBoundaries};
 
 /// Only what runs a subquery or a join, or limits a scan. The simplifier, for one, loses NULLs.
 const LOGICAL_RULES: [&str; 9] = [
@@ -43,6 +43,7 @@ pub fn list_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>
         Arc::new(EnsureRequirements::new()),
         Arc::new(OutputRequirements::new_remove_mode()),
         Arc::new(EnsureCooperative::new()),
+        Arc::new(CountWindowInputs),
         Arc::new(SanityCheckPlan::new()),
     ]
 }

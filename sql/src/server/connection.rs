@@ -18,7 +18,8 @@ use pgwire::tokio::server::{negotiate_tls, process_error};
 use slotdb_net::ServerTls;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::handler::{Handler, Socket};
 use super::login::{Server, log_in, read_message};
@@ -29,13 +30,24 @@ use crate::error::ErrorKind;
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_MESSAGE_BYTES: usize = 16 * MAX_STATEMENT_BYTES;
 
-pub async fn serve_connection(stream: TcpStream, server: Arc<Server>) -> io::Result<()> {
+/// `eviction` closes the connection unless it has logged in.
+pub async fn serve_connection(
+    stream: TcpStream,
+    server: Arc<Server>,
+    eviction: oneshot::Receiver<()>,
+) -> io::Result<()> {
     let duplicate = TcpStream::from_std(stream.as_fd().try_clone_to_owned()?.into())?;
-    let deadline = Instant::now() + LOGIN_TIMEOUT;
-    let acceptor = server.tls.as_ref().map(ServerTls::create_acceptor);
-    let Some(mut socket) = timeout_at(deadline, negotiate_tls(stream, acceptor)).await?? else { return Ok(()) };
-    let result = match timeout_at(deadline, log_in(&mut socket, &server)).await? {
-        Ok(Some(session)) => tokio::select! {
+    let login = async {
+        let acceptor = server.tls.as_ref().map(ServerTls::create_acceptor);
+        let mut socket = negotiate_tls(stream, acceptor).await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+        io::Result::Ok((log_in(&mut socket, &server).await, socket))
+    };
+    let (result, mut socket) = tokio::select! {
+        result = timeout(LOGIN_TIMEOUT, login) => result??,
+        _ = eviction => return Ok(()),
+    };
+    let result = match result {
+        Ok(Some((session, _permit))) => tokio::select! {
             result = handle_messages(&mut socket, Handler::new(session), &server) => result,
             result = wait_until_closed(&duplicate) => return result,
         },

@@ -16,6 +16,7 @@ use pgwire::messages::startup::Authentication;
 use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
 use slotdb::{ConnectOptions, RefusalReason};
 use slotdb_net::ServerTls;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::handler::Socket;
 use super::session::Session;
@@ -33,11 +34,17 @@ pub struct Server {
     pub options: ConnectOptions,
     pub tls: Option<ServerTls>,
     pub requires_token: bool,
+    pub max_connections: u16,
+    /// Each connection that has logged in holds one.
+    pub permits: Semaphore,
     pub cancellations: Arc<ConnectionManager>,
 }
 
 /// `None` if the client has left, or only cancelled the statement of another connection.
-pub async fn log_in(socket: &mut Socket, server: &Server) -> PgWireResult<Option<Session>> {
+pub async fn log_in<'a>(
+    socket: &mut Socket,
+    server: &'a Server,
+) -> PgWireResult<Option<(Session, SemaphorePermit<'a>)>> {
     let startup = match read_message(socket, MAX_LOGIN_MESSAGE_BYTES).await? {
         Some(PgWireFrontendMessage::Startup(startup)) => startup,
         Some(PgWireFrontendMessage::CancelRequest(request)) => {
@@ -63,6 +70,9 @@ pub async fn log_in(socket: &mut Socket, server: &Server) -> PgWireResult<Option
         slotdb::Error::Refused(RefusalReason::PermissionDenied(cause)) => ErrorKind::Authentication.with_message(cause),
         error => SqlError::from(error),
     })?;
+    let permit = server.permits.try_acquire().map_err(|_| {
+        ErrorKind::TooManyConnections.with_message(format!("--max-connections is {}", server.max_connections))
+    })?;
     let session = Session::new(server.engine.create_sibling(), Arc::new(nodes));
     session.apply_startup_parameters(&startup.parameters)?;
 
@@ -72,7 +82,7 @@ pub async fn log_in(socket: &mut Socket, server: &Server) -> PgWireResult<Option
     (parameters.is_superuser, parameters.default_transaction_read_only) = (false, true);
     parameters.time_zone = "UTC".to_owned();
     finish_authentication(socket, &parameters).await?;
-    Ok(Some(session))
+    Ok(Some((session, permit)))
 }
 
 /// `None` at the end of the connection.

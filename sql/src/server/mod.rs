@@ -9,25 +9,24 @@ mod handler;
 mod login;
 mod session;
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use pgwire::error::{ErrorInfo, PgWireError};
-use pgwire::messages::PgWireBackendMessage;
 use slotdb_flags::ConnectArgs;
 use slotdb_net::ServerTls;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
-use tokio_util::bytes::BytesMut;
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, oneshot};
 
 use self::login::Server;
 use crate::engine::{Engine, EngineArgs};
-use crate::error::ErrorKind;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// This many connections, or `--max-connections` if that is more, can be logging in. One more closes the oldest.
+const MIN_LOGIN_LIMIT: usize = 128;
 
 #[derive(clap::Args)]
 pub struct ServeArgs {
@@ -40,7 +39,7 @@ pub struct ServeArgs {
     /// The PEM file with that certificate's key.
     #[arg(long, requires = "tls_certificate", value_name = "PATH")]
     tls_private_key: Option<PathBuf>,
-    /// Further connections are refused.
+    /// Further logins are refused.
     #[arg(long, default_value_t = 100, value_name = "COUNT")]
     max_connections: u16,
     #[command(flatten)]
@@ -53,19 +52,21 @@ pub async fn run_server(args: ServeArgs) -> anyhow::Result<()> {
     let server = Arc::new(create_server(&args)?);
     let listener = TcpListener::bind(args.listen).await.with_context(|| format!("cannot listen on {}", args.listen))?;
     eprintln!("listening on {}", listener.local_addr()?);
-    let permits = Arc::new(Semaphore::new(args.max_connections.into()));
+    let (mut logins, max_login_count) = (VecDeque::new(), MIN_LOGIN_LIMIT.max(args.max_connections.into()));
     loop {
-        match (listener.accept().await, permits.clone().try_acquire_owned()) {
-            (Ok((stream, _)), Ok(permit)) => {
-                let server = server.clone();
-                tokio::spawn(async move {
-                    // The client has been told of any error that it can still receive.
-                    let _ = connection::serve_connection(stream, server).await;
-                    drop(permit);
-                });
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                // Dropping the sender ends a login, so connections that send nothing keep no client out.
+                let (sender, eviction) = oneshot::channel();
+                logins.retain(|login: &oneshot::Sender<()>| !login.is_closed());
+                if logins.len() == max_login_count {
+                    logins.pop_front();
+                }
+                logins.push_back(sender);
+                // The client is told of any error that it can still receive.
+                tokio::spawn(connection::serve_connection(stream, server.clone(), eviction));
             }
-            (Ok((stream, _)), Err(_)) => _ = refuse_connection(stream, args.max_connections),
-            (Err(error), _) => {
+            Err(error) => {
                 eprintln!("cannot accept a connection: {error}");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             }
@@ -92,12 +93,15 @@ fn create_server(args: &ServeArgs) -> anyhow::Result<Server> {
         args.listen
     );
     let (engine, addresses) = (Engine::new(&args.engine)?, args.connection.nodes.clone());
-    Ok(Server { engine, addresses, options, tls, requires_token, cancellations: Arc::default() })
-}
-
-fn refuse_connection(stream: TcpStream, max_connections: u16) -> anyhow::Result<()> {
-    let error = ErrorKind::TooManyConnections.with_message(format!("--max-connections is {max_connections}"));
-    let mut buffer = BytesMut::new();
-    PgWireBackendMessage::ErrorResponse(ErrorInfo::from(PgWireError::from(error)).into()).encode(&mut buffer)?;
-    Ok(std::io::Write::write_all(&mut stream.into_std()?, &buffer)?)
+    let (max_connections, permits) = (args.max_connections, Semaphore::new(args.max_connections.into()));
+    Ok(Server {
+        engine,
+        addresses,
+        options,
+        tls,
+        requires_token,
+        max_connections,
+        permits,
+        cancellations: Arc::default(),
+    })
 }
