@@ -187,6 +187,8 @@ pub enum PlantedBug {
     ReturnEntryVersion,
     /// A schema is ready without a check of the existing rows.
     SkipSchemaCheck,
+    /// The leader logs a purge without a check of the subscriptions.
+    PurgePassesSubscription,
     /// The store's HTTP client follows redirects.
     FollowRedirects,
     /// A copy publishes over whichever floor its destination has.

@@ -8,7 +8,7 @@ pub mod json;
 mod runtime;
 mod value;
 
-pub use api::subscriptions::{SUBSCRIPTION_TABLE, SubscriptionStatus};
+pub use api::subscriptions::SubscriptionStatus;
 pub use api::{
     Conflicts, Count, CursorPage, Database, DuplicateGroup, IndexDefinition, IndexViolations, InsertReceipt,
     KeyVerdict, KeyedRun, Lookup, Page, Pages, ReadWriteTransaction, Scan, TransactionBuilder, Verdict, View, Watch,
@@ -21,6 +21,7 @@ pub use slotdb_client::{
     Acknowledgement, ClientError as Error, ClientLimits, RefusalReason, UnavailabilityCode, WriteId,
 };
 pub use slotdb_format::ids::{DatabaseId, IntentId, Position};
+pub use slotdb_format::model::SUBSCRIPTION_TABLE;
 pub use slotdb_format::model::{
     Allocation, Change, ChangeKind, ChangeSet, Check, Comparison, Condition, Conflict, Consistency, Decimal,
     DeclaredField, FailedCheck, FailureReason, FieldFilter, FieldType, IndexBuildInfo, IndexInfo, InvalidInput, Key,

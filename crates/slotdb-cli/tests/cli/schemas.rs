@@ -99,3 +99,28 @@ fn a_purge_beside_a_subscription_follows_the_removal_of_the_expired_rows() {
         assert_eq!((first_changes.len(), &first_changes[0].key), (1, &(-1).into()));
     });
 }
+
+#[test]
+fn a_purge_passes_no_subscription_that_is_created_beside_it() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "orders"]);
+    store.runtime.block_on(async {
+        let connect = async || Database::connect([&node.addresses]).await.unwrap();
+        let (consumer, administrator) = (connect().await, connect().await);
+        for round in 0..40 {
+            let purge = async {
+                tokio::time::sleep(Duration::from_micros(500 * round)).await;
+                administrator.start_purge(None).await
+            };
+            let (start, purge) = tokio::join!(consumer.open_subscription("warehouse", ["orders"], None), purge);
+            if let Err(error) = purge {
+                assert!(error.to_string().contains("has acknowledged only"), "{error}");
+            }
+            let position = consumer.open_subscription("warehouse", ["orders"], None).await.unwrap();
+            let purge_position = consumer.get_retention().await.unwrap().purge_position;
+            assert!(position >= purge_position.max(start.unwrap()), "round {round}: {position} < {purge_position}");
+            consumer.drop_subscription("warehouse").await.unwrap();
+        }
+    });
+}

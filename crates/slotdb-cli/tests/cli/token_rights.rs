@@ -238,6 +238,7 @@ async fn every_kind_of_token_is_permitted_exactly_its_operations() {
         Operation::SetRetention { history_ms: None, idempotency_key_ms: None },
         Operation::RetireWriters { first_day: WriterDay(1) },
         Operation::Purge { position: Some(Position(1)) },
+        Operation::ForcePurge { position: Some(Position(1)) },
     ];
     cases.extend(admin_operations.map(|operation| (Request::Write(operation), 2, "")));
 

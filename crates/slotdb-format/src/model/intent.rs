@@ -61,7 +61,7 @@ pub enum Operation {
     /// uses the key. If the key has a verdict, the attempt is rejected as if a range that it read had changed.
     Attempt(Transaction),
     /// Gives up the history before `position`, or before this entry. Checkpoints then erase it. The entry follows the
-    /// removal of the rows that had expired at its arrival.
+    /// removal of the rows that had expired at its arrival. Invalid if a subscription has not acknowledged that position.
     Purge {
         position: Option<Position>,
     },
@@ -96,6 +96,10 @@ pub enum Operation {
     SetSchema {
         table: Name,
         fields: Vec<super::DeclaredField>,
+    },
+    /// As `Purge`, whatever the subscriptions have acknowledged.
+    ForcePurge {
+        position: Option<Position>,
     },
 }
 

@@ -14,6 +14,7 @@ mod pinned_name;
 mod query;
 mod retention;
 mod selection;
+mod subscription;
 mod transaction;
 mod validation;
 mod value;
@@ -36,6 +37,7 @@ pub use query::{
 };
 pub use retention::{DEFAULT_HISTORY_RETENTION_MS, RetentionStatus};
 pub use selection::{FieldFilter, RowSelector, ScanOutput, Selection, select_fields};
+pub use subscription::{SUBSCRIPTION_TABLE, parse_acknowledged_position};
 pub use transaction::{
     Allocation, Check, Comparison, Condition, FieldUpdate, Mutation, MutationKind, MutationResult, RangeDeletion,
     Transaction,

@@ -73,7 +73,7 @@ impl Operation {
             Self::SetSchema { table, fields } => validate_table_name(table).and(validate_schema(fields)),
             Self::Abort => Ok(()),
             Self::ResolveKey(key) => validate_idempotency_key(key),
-            Self::Purge { .. } | Self::RetireWriters { .. } => Ok(()),
+            Self::Purge { .. } | Self::ForcePurge { .. } | Self::RetireWriters { .. } => Ok(()),
             Self::SetMirror { setting, .. } => setting.iter().try_for_each(|setting| setting.validate()),
             Self::SetRetention { idempotency_key_ms, .. } => {
                 validate_duration("idempotency_key_ms", *idempotency_key_ms, u64::MAX)

@@ -184,7 +184,7 @@ impl Access {
             | Operation::DropTable { .. }
             | Operation::DropIndex { .. } => self.check_level(Permission::Admin, "schema changes"),
             Operation::SetMirror { .. } => self.check_level(Permission::Admin, "changes of the mirror"),
-            Operation::Purge { .. } => self.check_level(Permission::Admin, "purges"),
+            Operation::Purge { .. } | Operation::ForcePurge { .. } => self.check_level(Permission::Admin, "purges"),
             Operation::RetireWriters { .. } => self.check_level(Permission::Admin, "retiring writers"),
             Operation::SetRetention { .. } => self.check_level(Permission::Admin, "retention changes"),
         }

@@ -42,7 +42,7 @@ pub(super) struct QueuedSubmission {
     pub loaded: LoadedRecords,
     pub load_permit: Option<LoadPermit>,
     pub has_reserved_key: bool,
-    /// For a purge without a position, the log time of its first attempt.
+    /// For a purge, the log time of its first attempt.
     pub purge_time: Option<Timestamp>,
     /// The class against which the backlog counts it, once it has had to wait.
     pub backlog_class: Option<CostClass>,

@@ -23,6 +23,7 @@ mod range_deletion;
 mod references;
 mod rows;
 mod schema;
+mod subscriptions;
 mod transaction;
 mod view;
 
@@ -430,7 +431,8 @@ fn evaluate_intent(view: &mut View<'_, '_>, intent: &Intent) -> Result<Decision,
         Operation::DropIndex { table, name } => Decision::from_result(schema::drop_index(view, table, name)),
         Operation::Abort => Ok(Outcome::Aborted.into()),
         Operation::ResolveKey(key) => idempotency::evaluate_with_key(view, key, None),
-        Operation::Purge { position } => Decision::from_result(schema::start_purge(view, *position)),
+        Operation::Purge { position } => Decision::from_result(schema::start_purge(view, *position, false)),
+        Operation::ForcePurge { position } => Decision::from_result(schema::start_purge(view, *position, true)),
         Operation::SetMirror { mirror_id, is_new, setting } => {
             let effect = view.catalog.create_mirror_effect(*mirror_id, *is_new, setting.as_deref());
             Decision::from_result(effect.map(|effect| vec![effect]).map_err(Into::into))

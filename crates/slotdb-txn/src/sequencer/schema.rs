@@ -12,6 +12,7 @@ use slotdb_format::writer_day::WriterDay;
 use slotdb_lsm::{RangeTombstone, get_successor};
 
 use super::indexed_row::{IndexedRow, create_entry_effects};
+use super::subscriptions::check_subscriptions;
 use super::view::{Stop, View};
 use crate::catalog::index::{Index, IndexStatus};
 use crate::catalog::index_options::{IndexOptions, SCHEMA_NAME};
@@ -66,7 +67,11 @@ pub(super) fn set_retention(view: &View<'_, '_>, history_ms: Option<u64>, idempo
 }
 
 /// A purge that an earlier one has passed changes nothing.
-pub(super) fn start_purge(view: &View<'_, '_>, position: Option<Position>) -> Result<Vec<Effect>, Stop> {
+pub(super) fn start_purge(
+    view: &mut View<'_, '_>,
+    position: Option<Position>,
+    is_forced: bool,
+) -> Result<Vec<Effect>, Stop> {
     let position = position.unwrap_or(view.position);
     if position > view.position {
         let message = format!("position {position} is past the end of the log, position {}", view.position);
@@ -76,6 +81,9 @@ pub(super) fn start_purge(view: &View<'_, '_>, position: Option<Position>) -> Re
     let is_new = position > view.catalog.get_purge_position();
     if is_new {
         view.catalog.check_purge_version(position)?;
+        if !is_forced {
+            check_subscriptions(view, position)?;
+        }
     }
     Ok(if is_new { vec![create_effect(key, &position), create_hashing_request(position)] } else { Vec::new() })
 }

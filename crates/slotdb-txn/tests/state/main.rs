@@ -25,4 +25,5 @@ mod scans;
 mod scheduler;
 mod steps;
 mod stored_verdicts;
+mod subscriptions;
 mod validation;

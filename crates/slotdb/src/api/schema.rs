@@ -176,14 +176,19 @@ impl Database {
     /// invalid otherwise.
     pub async fn start_purge(&self, position: Option<Position>) -> Result<Position> {
         self.check_purge(position).await?;
-        self.force_purge(self.advance_subscriptions(position).await?).await
+        let position = self.advance_subscriptions(position).await?;
+        self.commit_purge(position, Operation::Purge { position }).await
     }
 
     /// As [`Self::start_purge`], although a subscription may then be unable to continue.
     pub async fn force_purge(&self, position: Option<Position>) -> Result<Position> {
         self.check_purge(position).await?;
+        self.commit_purge(position, Operation::ForcePurge { position }).await
+    }
+
+    async fn commit_purge(&self, position: Option<Position>, operation: Operation) -> Result<Position> {
         self.require_current_mirror().await?;
-        let own_position = self.change_schema(Operation::Purge { position }).await?;
+        let own_position = self.change_schema(operation).await?;
         Ok(position.unwrap_or(own_position))
     }
 

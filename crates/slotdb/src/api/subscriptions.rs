@@ -5,7 +5,7 @@
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use slotdb_format::limits::MAX_WATCH_WAIT;
-use slotdb_format::model::{Operation, Query, QueryResult, WatchQuery};
+use slotdb_format::model::{Operation, Query, QueryResult, SUBSCRIPTION_TABLE, WatchQuery};
 use tokio::time::Instant;
 
 use super::schema::MAX_INDEX_POLL_INTERVAL;
@@ -14,9 +14,6 @@ use crate::{
     Comparison, Consistency, Error, InvalidInput, KeyRange, Outcome, Position, RefusalReason, Result, Row, Scan,
     TableOptions, Timestamp, Value,
 };
-
-/// A subscription's name to `{"tables": [...], "position": ...}`.
-pub const SUBSCRIPTION_TABLE: &str = "slotdb_subscriptions";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct SubscriptionStatus {
@@ -83,10 +80,19 @@ impl Database {
         if !exists(SUBSCRIPTION_TABLE) {
             self.create_table(SUBSCRIPTION_TABLE, TableOptions::default()).await?;
         }
-        let value = Value::from(serde_json::json!(new));
+        let (value, mut is_new) = (Value::from(serde_json::json!(new)), false);
         loop {
             match database.get(SUBSCRIPTION_TABLE, name).await?.row.as_ref().map(Subscription::parse).transpose()? {
-                Some(stored) if stored.tables == new.tables => return Ok(stored.position),
+                Some(stored) if stored.tables == new.tables => {
+                    // A purge may have been logged between the read of the log's end and the creation.
+                    if is_new && start.is_none() {
+                        let purge_position = database.get_retention().await?.purge_position;
+                        if purge_position > stored.position {
+                            return self.acknowledge_subscription(name, purge_position).await.map(|()| purge_position);
+                        }
+                    }
+                    return Ok(stored.position);
+                }
                 Some(stored) => {
                     return Err(InvalidInput(format!(
                         "subscription {name:?} exists for the tables {:?}",
@@ -94,7 +100,10 @@ impl Database {
                     ))
                     .into());
                 }
-                None => _ = self.transaction().create(SUBSCRIPTION_TABLE, name, value.clone()).commit().await?,
+                None => {
+                    _ = self.transaction().create(SUBSCRIPTION_TABLE, name, value.clone()).commit().await?;
+                    is_new = true;
+                }
             }
         }
     }

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use slotdb_format::cluster_version::ClusterVersion;
+use slotdb_format::ids::Position;
 use slotdb_format::log::{Origin, StoredOutcome, StoredReason};
 use slotdb_format::model::{
     Allocation, Check, Comparison, Condition, Conflict, FailedCheck, FailureReason, Insert, InvalidInput, Key, KeyPart,
-    Mutation, MutationKind, MutationResult, Name, Operation, Outcome, RangeDeletion, Row, Transaction, Verdict,
+    Mutation, MutationKind, MutationResult, Name, Operation, Outcome, RangeDeletion, Row, SUBSCRIPTION_TABLE,
+    Transaction, Verdict,
 };
 use slotdb_format::time::Timestamp;
 
@@ -69,13 +71,17 @@ impl Evaluator {
                 self.key_retention_ms = self.key_retention_ms.into_iter().chain(*idempotency_key_ms).min();
                 Ok(())
             }
-            Operation::Purge { position } => {
+            Operation::Purge { position } | Operation::ForcePurge { position } => {
                 let own_position = self.tables.get_position();
                 let position = Some(position.unwrap_or(own_position)).filter(|position| *position <= own_position);
                 let purged_position =
                     self.tables.purges.iter().map(|(_, position)| *position).max().unwrap_or_default();
+                let is_forced = matches!(operation, Operation::ForcePurge { .. });
+                let may_start = |position| {
+                    self.cluster_version >= ClusterVersion::V5 && (is_forced || self.is_acknowledged(position))
+                };
                 position
-                    .filter(|position| *position <= purged_position || self.cluster_version >= ClusterVersion::V5)
+                    .filter(|position| *position <= purged_position || may_start(*position))
                     .map(|position| self.tables.purges.push((own_position, position)))
                     .ok_or_else(create_invalid_outcome)
             }
@@ -83,6 +89,13 @@ impl Evaluator {
             Operation::Abort => Err(Outcome::Aborted),
         };
         self.create_verdict(result)
+    }
+
+    /// Whether every subscription has reached `position`. The workloads give a subscription no expiry.
+    fn is_acknowledged(&self, position: Position) -> bool {
+        let versions = self.tables.tables.get(SUBSCRIPTION_TABLE).into_iter().flat_map(|table| table.versions.values());
+        let mut rows = versions.filter_map(|versions| versions.values().next_back()?.as_ref());
+        rows.all(|row| parse_document(&row.value)["position"] >= position.0 as f64)
     }
 
     fn drop_table(&mut self, name: &Name) -> Evaluation {

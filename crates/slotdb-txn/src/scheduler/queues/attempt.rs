@@ -90,7 +90,7 @@ impl Queues {
         sequencer: &Sequencer,
     ) -> Option<Box<QueuedSubmission>> {
         // An expired row is absent to reads, but a purge erases only what an earlier entry has removed.
-        if matches!(queued.submission.intent.operation, Operation::Purge { .. })
+        if matches!(queued.submission.intent.operation, Operation::Purge { .. } | Operation::ForcePurge { .. })
             && !sequencer
                 .has_reclaimed_rows(*queued.purge_time.get_or_insert(self.get_time().max(sequencer.get_last_time())))
         {
