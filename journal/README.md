@@ -118,6 +118,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Latency above the storage floor](latency.md)
 - [A node on each of 60 machines](many-nodes.md)
 - [What separate machines showed](multi-machine.md)
+- [Figures of release 0.3.0](figures-of-0.3.md)
 - [The national on-sale as a benchmark](national-benchmark.md)
 - [Watches and views](watches.md)
 - [The limit on separate machines](network-roofline.md)
