@@ -11,12 +11,13 @@ use slotdb_format::model::{Intent, MirrorSetting, Operation, Query, QueryResult}
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::inbox::decode_inbox_object;
 use slotdb_format::stored::witness::{Witness, WitnessStatus};
-use slotdb_format::time::Timestamp;
 use slotdb_format::wire::MIRROR_SLOT_INTERVAL;
 use slotdb_history::UncopiedBatches;
 use slotdb_lsm::compaction::TreeConfig;
-use slotdb_mirror::{Promotion, create_witness, find_promotion, finish_copy, promote_mirror, read_witness};
-use slotdb_store::{HistoryScanner, ObjectClient, RETRY_TIMEOUT, StorageConfig, create_table_cache, start_engine};
+use slotdb_mirror::{Promoter, Promotion, create_witness, find_promotion, finish_copy, read_witness};
+use slotdb_store::{
+    HistoryScanner, ObjectClient, RETRY_TIMEOUT, StorageConfig, create_table_cache, start_engine, start_threads,
+};
 use slotdb_txn::{Catalog, State};
 
 use crate::copy::{DatabaseCopy, create_not_empty_error, require_empty_prefix};
@@ -35,8 +36,7 @@ pub async fn reserve_mirror(
     third_bucket: Option<(&str, &ObjectClient)>,
 ) -> Result<DatabaseId, StorageError> {
     let third_url = third_bucket.map(|(url, _)| url.to_owned());
-    let (mirror_id, status) = (DatabaseId(rand::random()), WitnessStatus::Attached);
-    let mut expected = Witness { primary_id, mirror_id, status, third_url };
+    let mut expected = Witness::new(primary_id, DatabaseId(rand::random()), third_url);
     if read_witness(mirror).await?.is_none() {
         for client in [mirror].into_iter().chain(third_bucket.map(|(_, client)| client)) {
             require_empty_prefix(client).await?;
@@ -44,7 +44,7 @@ pub async fn reserve_mirror(
     }
     let stored = create_witness(mirror, &expected).await?;
     expected.mirror_id = stored.mirror_id;
-    if (stored.primary_id, stored.status) == (primary_id, status) && stored != expected {
+    if (stored.primary_id, stored.status) == (primary_id, expected.status) && stored != expected {
         let flag = stored.third_url.map_or("no --witness".to_owned(), |url| format!("--witness {url}"));
         return Err(StorageError::InvalidArgument(format!("the mirror in this prefix was added with {flag}")));
     }
@@ -86,11 +86,12 @@ pub async fn seed_mirror(
     copy.finish(record).await.map(drop)
 }
 
-/// Promotes the mirror `mirror_id` unless it has been. Also returns the log time of the fork, while its history starts there.
+/// Promotes the mirror `mirror_id` unless it has been.
 pub async fn promote_database(
     (mirror, third_bucket): (&ObjectClient, Option<&ObjectClient>),
     mirror_id: DatabaseId,
-) -> Result<(Promotion, Option<Timestamp>), StorageError> {
+    accepts_loss: bool,
+) -> Result<Promotion, StorageError> {
     // An unfinished seed must not end its primary.
     let problem = match futures::try_join!(require_floor(mirror), require_finished_copy(mirror), read_copy_id(mirror)) {
         Ok(((), (), id)) if id == mirror_id => None,
@@ -103,20 +104,17 @@ pub async fn promote_database(
     problem.map_or(Ok(()), |problem| Err(StorageError::InvalidArgument(problem)))?;
     let cache = create_table_cache(mirror.clone(), &StorageConfig::default());
     let create_engine = || start_engine(cache.clone(), TreeConfig::default());
-    let (promotion, record) =
-        promote_mirror((mirror, third_bucket), mirror_id, create_engine, rand::random_range).await?;
-    Ok((
-        promotion,
-        Some(record.get_oldest_head()).filter(|head| head.position == promotion.start_position).map(|head| head.time),
-    ))
+    let draw_integer = rand::random_range;
+    Promoter { mirror, third_bucket, mirror_id, accepts_loss, create_engine, draw_integer }.promote_mirror().await
 }
 
 /// Fails unless `mirror` was a mirror of the database `primary_id`, and its promotion has finished.
 pub async fn read_promotion(mirror: &ObjectClient, primary_id: DatabaseId) -> Result<Promotion, StorageError> {
+    let record = read_newest(mirror).await?.record;
     let problem = match read_witness(mirror).await?.filter(|(witness, _)| witness.primary_id == primary_id) {
         None => format!("the prefix holds no mirror of database {primary_id}"),
-        Some((Witness { status: WitnessStatus::Promoted, .. }, _)) => {
-            match find_promotion(&read_newest(mirror).await?.record) {
+        Some((witness @ Witness { status: WitnessStatus::Promoted, .. }, _)) => {
+            match find_promotion(&record, &witness) {
                 Some(promotion) => return Ok(promotion),
                 None => "the promotion of the mirror has not finished; run `slotdb promote` again".to_owned(),
             }
@@ -138,7 +136,10 @@ pub async fn read_mirror_setting(client: &ObjectClient) -> Result<Option<MirrorS
             .flat_map(|(_, entry)| entry.effects)
             .for_each(|effect| catalog.apply_effect(&effect));
     }
-    Ok(catalog.get_mirror().cloned())
+    match catalog.get_mirror() {
+        Some(_) => Ok(catalog.find_mirror(read_copy_id(client).await?).cloned()),
+        None => Ok(None),
+    }
 }
 
 /// Closes the direct path, and waits until a leader has logged the stored inserts, since a mirror gets only the log.
@@ -165,7 +166,9 @@ pub async fn complete_mirror(
         return Ok(false);
     }
     let buckets = (primary.clone(), mirror.clone());
-    finish_copy(buckets, mirror_id, last_position, NodeId(rand::random()), RETRY_TIMEOUT).await.map(|()| true)
+    finish_copy(buckets, mirror_id, last_position, (NodeId(rand::random()), start_threads("mirror")?), RETRY_TIMEOUT)
+        .await
+        .map(|()| true)
 }
 
 /// The inserts in the inbox of a sealed database that its log does not have. Any of them may have been acknowledged.

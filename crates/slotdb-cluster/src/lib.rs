@@ -23,6 +23,7 @@ pub mod wire;
 pub use ingress::inline_budget::SegmentPolicy;
 pub use ingress::segment_writer::{SegmentJob, SegmentResult};
 pub use ingress::write_runs::{CommittedRun, ReceivedSubmission};
+pub use mirror::gate::require_released;
 pub use mirror::io::{MirrorInput, MirrorOutput};
 pub use node::Node;
 pub use node::config::{NodeConfig, NodeTuning};

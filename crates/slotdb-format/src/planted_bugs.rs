@@ -220,6 +220,16 @@ pub enum PlantedBug {
     PromoteWithoutThirdWitness,
     /// The retention and a purge give up history that the mirror lacks.
     HistoryExpiresBeforeMirror,
+    /// A node of a synchronous primary answers without waiting for the mirror.
+    AnswerBeforeMirror,
+    /// Its view for `local` reads has entries that the mirror lacks.
+    ViewAheadOfMirror,
+    /// It takes a proof from its own log for one from both.
+    ReadWithoutMirrorProof,
+    /// Its leader confirms inserts on route `direct`.
+    ConfirmInsertWithSynchronousMirror,
+    /// A promotion counts as lossless in every mode.
+    PromoteAsynchronousAsLossless,
     /// A node serves after its start or a pause without having read the witness.
     ServeBeforeWitnessRead,
     /// A batch counts as mirrored once its slot has started.

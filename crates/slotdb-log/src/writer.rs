@@ -248,13 +248,23 @@ impl LogWriter {
         self.is_active() && self.stream.is_window_open()
     }
 
-    /// Starts a slot with copies of another log's committed `batches`, which follow the written head.
-    pub fn start_mirror_slot(&mut self, now: Instant, batches: &[SealedBatch]) {
+    /// Starts a slot with copies of another log's committed `batches`, which follow the written head, and with the
+    /// unconfirmed batches that the policy repeats.
+    pub fn start_mirror_slot(&mut self, now: Instant, originals: &[SealedBatch]) {
         assert!(self.may_start_mirror_slot(), "epoch {:?} may start no slot", self.epoch.id);
-        let copies = batches.iter().scan(self.get_written_head(), |head, batch| {
-            Some(batch.reseal(self.epoch.id, *head)).inspect(|copy| *head = copy.get_head())
-        });
-        self.start_unpaced_slot(now, copies.collect());
+        let mut batches = self.tracker.select_repeats(now, &self.stream);
+        for original in originals {
+            batches.push(self.tracker.append_batch(now, original.reseal(self.epoch.id, self.get_written_head())));
+        }
+        self.tracker.record_slot(self.stream.get_next_slot(), &batches);
+        let chunks = Slot::Data { header: self.make_header(), batches }.encode_at_version(self.cluster_version);
+        let entry_count = originals.iter().map(|original| original.batch.entries.len()).sum();
+        self.stream.start_slot(
+            now,
+            chunks,
+            entry_count,
+            originals.iter().map(|original| original.encoded.payload.len()).sum(),
+        );
     }
 
     fn start_unpaced_slot(&mut self, now: Instant, batches: Vec<SealedBatch>) {

@@ -2,38 +2,82 @@
 //!
 //! Invariants:
 //! - Only committed batches are copied, in order, from the written head of the copy epoch.
+//! - A copied batch has its values, and no reference to a segment.
 //! - A reported cursor is a committed prefix of the mirror's log, so every promotion keeps it.
+//! - A reported `current_at` precedes the start of a slot that has landed, or of a probe that has found no fence.
+use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::mpsc;
-use futures::{SinkExt, StreamExt};
+use futures::future::OptionFuture;
+use futures::task::SpawnExt;
+use futures::{SinkExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use slotdb_checkpoint::{StorageError, read_floor, read_newest};
+use slotdb_checkpoint::{SegmentFetcher, StorageError, read_floor, read_newest};
 use slotdb_format::ids::{DatabaseId, NodeId, Position};
 use slotdb_format::log::{EpochMode, LogCursor, LogHead, SealedBatch};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::segment::SegmentError;
 use slotdb_format::stored::lease::RENEWAL_INTERVAL;
 use slotdb_format::stored::witness::WitnessStatus;
 use slotdb_format::wire::{MIRROR_SLOT_INTERVAL, MirrorProgress};
+use slotdb_log::SlotPolicy;
+use slotdb_lsm::compaction::Spawner;
+use slotdb_lsm::segments::SegmentReader;
 
-use crate::epoch::{MirrorBucket, MirrorEpoch, TakeoverResult};
-use crate::source::{BatchQueue, BatchSource};
+use crate::epoch::{MirrorBucket, MirrorEpoch, TakeoverResult, read_log};
+use crate::source::{BatchQueue, BatchSource, has_references, inline_values};
 use crate::witness::read_witness;
 
-/// Before compression. A window of such slots is in memory.
-const MAX_SLOT_BYTES: usize = 16 << 20;
+/// Before compression. A window of such slots is in memory, and as many more as are being prepared.
+const MAX_SLOT_BYTES: usize = 8 << 20;
+const MAX_PREPARED_SLOTS: usize = 16;
+/// Past this number, the oldest request no longer counts as a proof.
+const MAX_UNPROVEN_REQUESTS: usize = 1024;
+/// It covers a PUT of 0.8 s. Each round of a mirror's node reads this many missing slots.
+const ASYNCHRONOUS_WINDOW: u32 = 8;
+/// Answers wait for a synchronous mirror, so it gets up to this many slots in each [`MIRROR_SLOT_INTERVAL`].
+const SYNCHRONOUS_SLOT_COUNT: u32 = 20;
+/// It covers a PUT of 160 ms at that rate. Slower ones make the slots larger.
+const SYNCHRONOUS_WINDOW: u32 = 32;
+/// Its slots repeat unconfirmed batches up to this rate of bytes, all of which cross regions.
+const SYNCHRONOUS_BYTES_PER_SECOND: u64 = 50_000_000;
 
 pub struct CopyTask<B> {
     pub primary: B,
     pub mirror: B,
     pub mirror_id: DatabaseId,
+    /// Reads the primary's segments.
+    pub segments: Arc<dyn SegmentReader>,
+    pub spawner: Spawner,
+    /// The leader's answers wait for the mirror.
+    pub is_awaited: bool,
     /// The leader adds each batch that it commits.
     pub queue: BatchQueue,
     /// From the progress of an earlier task. It saves reading the mirror's log from its checkpoint.
     pub cursor: Option<LogCursor>,
     /// Random. The task's epochs take this id and the following ones.
     pub first_node_id: NodeId,
+}
+
+impl<B> CopyTask<B> {
+    /// The shortest time between two reads of the queue, and the policy of the slots.
+    fn select_pacing(&self) -> (Duration, SlotPolicy) {
+        let (slot_count, window, max_bytes_per_second) = match self.is_awaited {
+            true => (SYNCHRONOUS_SLOT_COUNT, SYNCHRONOUS_WINDOW, SYNCHRONOUS_BYTES_PER_SECOND),
+            false => (1, ASYNCHRONOUS_WINDOW, 0),
+        };
+        (MIRROR_SLOT_INTERVAL / slot_count, SlotPolicy { window, max_bytes_per_second, ..SlotPolicy::default() })
+    }
+}
+
+enum SlotFailure {
+    /// The batches up to this position must come from the history.
+    CollectedSegment(Position),
+    Storage(StorageError),
 }
 
 struct Copier<B, F> {
@@ -115,28 +159,46 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
         let known_cursor =
             self.progress.lock().cursor.filter(|known| known.resume_slot > newest.record.cursor.resume_slot);
         let cursor = known_cursor.unwrap_or(newest.record.cursor);
-        MirrorEpoch::take_over(mirror.clone(), cursor, (node_id, EpochMode::Copy), drop).await
+        let Some(tail) = read_log(mirror, cursor, drop).await? else { return Ok(TakeoverResult::Refused(cursor)) };
+        MirrorEpoch::take_over(mirror.clone(), tail, (node_id, EpochMode::Copy, self.task.select_pacing().1), drop)
+            .await
     }
 
     /// Returns once `epoch` has ended.
     async fn copy_log(&self, mut epoch: MirrorEpoch<B>) -> Result<(), StorageError> {
         let (sender, mut receiver) = mpsc::channel(0);
-        let mut reader = std::pin::pin!(self.read_slots(epoch.get_writer().get_written_head(), sender));
+        let mut reader = pin!(self.read_slots(epoch.get_writer().get_written_head(), sender));
+        // For each slot and probe without a result, its start and a time of the leader before that.
+        let (mut request_times, mut current_at) = (VecDeque::new(), None);
+        let start_request = |request_times: &mut VecDeque<_>| {
+            let (sent_at, now) = (self.task.queue.get_sent_time(), self.task.mirror.read_clock());
+            request_times.drain(..request_times.len().saturating_sub(MAX_UNPROVEN_REQUESTS));
+            request_times.push_back((now, sent_at));
+            now
+        };
         loop {
             let writer = epoch.get_writer();
+            while let Some((_, sent_at)) =
+                request_times.pop_front_if(|(time, _)| Some(*time) <= writer.get_current_at())
+            {
+                current_at = sent_at;
+            }
             if let Some(mut cursor) = writer.get_cursor() {
                 self.task.queue.release_batches(cursor.head.position);
                 if is_planted(PlantedBug::MirroredBeforeCopyCommits) {
                     cursor.head = writer.get_written_head();
                 }
-                self.update_progress(|progress| progress.cursor = Some(cursor));
+                self.update_progress(|progress| (progress.cursor, progress.current_at) = (Some(cursor), current_at));
             }
             let is_window_open = writer.may_start_mirror_slot();
             tokio::select! {
                 biased;
                 is_leading = epoch.run_step() => if !is_leading? { return Ok(()) },
                 Some(batches) = receiver.next(), if is_window_open => {
-                    epoch.get_writer().start_mirror_slot(self.task.mirror.read_clock(), &batches)
+                    epoch.get_writer().start_mirror_slot(start_request(&mut request_times), &batches)
+                }
+                () = self.task.queue.wait_for_probe_request() => {
+                    epoch.get_writer().start_probe(start_request(&mut request_times))
                 }
                 never = &mut reader => match never {},
             }
@@ -144,27 +206,59 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
     }
 
     /// Sends the batches of each slot after `start`.
-    async fn read_slots(&self, start: LogHead, mut sender: mpsc::Sender<Vec<SealedBatch>>) -> Infallible {
-        let CopyTask { primary, queue, .. } = &self.task;
-        let mut source = BatchSource::new(primary.clone(), queue.clone(), start);
+    async fn read_slots(&self, mut start: LogHead, mut sender: mpsc::Sender<Vec<SealedBatch>>) -> Infallible {
+        let (CopyTask { primary, queue, .. }, mut collected_position) = (&self.task, Position(0));
         loop {
-            let interval = primary.start_timer(MIRROR_SLOT_INTERVAL);
-            match source.read_step(MAX_SLOT_BYTES).await {
-                Ok((batches, is_behind)) => {
-                    self.report_error(None);
-                    if !batches.is_empty() {
+            let mut source = BatchSource::new(primary.clone(), queue.clone(), start);
+            source.collected_position = collected_position;
+            let mut slots =
+                pin!(self.read_steps(source).map(|step| self.prepare_slot(step)).buffered(MAX_PREPARED_SLOTS));
+            let failure = loop {
+                match slots.next().await.expect("the steps do not end") {
+                    Ok(batches) => {
+                        self.report_error(None);
+                        let Some(last) = batches.last() else { continue };
+                        start = last.get_head();
                         sender.send(batches).await.expect("the receiver outlives this future");
                     }
-                    if !is_behind {
-                        interval.await;
-                    }
+                    Err(failure) => break failure,
                 }
-                Err(error) => {
+            };
+            match failure {
+                SlotFailure::CollectedSegment(position) => collected_position = position,
+                SlotFailure::Storage(error) => {
                     self.report_error(Some(format!("cannot read the primary's log: {error}")));
                     primary.start_timer(RENEWAL_INTERVAL).await;
                 }
             }
         }
+    }
+
+    /// The batches of each slot, as soon as that is due.
+    fn read_steps(&self, source: BatchSource<B>) -> impl Stream<Item = Result<Vec<SealedBatch>, StorageError>> {
+        stream::unfold((source, None), move |(mut source, interval)| async move {
+            OptionFuture::from(interval).await;
+            source.wait_for_batch().await;
+            let interval = self.task.primary.start_timer(self.task.select_pacing().0);
+            let step = source.read_step(MAX_SLOT_BYTES).await;
+            let interval = Some(interval).filter(|_| !matches!(step, Ok((_, true))));
+            Some((step.map(|(batches, _)| batches), (source, interval)))
+        })
+    }
+
+    /// Replaces references by their values on another thread, so that several slots overlap their reads and compression.
+    async fn prepare_slot(
+        &self,
+        step: Result<Vec<SealedBatch>, StorageError>,
+    ) -> Result<Vec<SealedBatch>, SlotFailure> {
+        let batches = step.map_err(SlotFailure::Storage)?;
+        let Some(last) = batches.iter().rfind(|batch| has_references(batch)) else { return Ok(batches) };
+        let (position, task) = (last.get_head().position, inline_values(self.task.segments.clone(), batches));
+        let task = self.task.spawner.spawn_with_handle(task).expect("a spawner accepts tasks while it exists");
+        task.await.map_err(|error| match error {
+            SegmentError::Missing(_) => SlotFailure::CollectedSegment(position),
+            error => SlotFailure::Storage(error.into()),
+        })
     }
 
     /// A failure shows in the copy or in the reads of the witness.
@@ -194,12 +288,23 @@ pub async fn finish_copy<B: MirrorBucket>(
     (primary, mirror): (B, B),
     mirror_id: DatabaseId,
     last_position: Position,
-    first_node_id: NodeId,
+    (first_node_id, spawner): (NodeId, Spawner),
     timeout: Duration,
 ) -> Result<(), StorageError> {
     let (clock, queue) = (mirror.clone(), BatchQueue::new(last_position, 0));
     let latest = Mutex::new(MirrorProgress::default());
-    let task = CopyTask { primary, mirror, mirror_id, queue, cursor: None, first_node_id };
+    let segments = SegmentFetcher::new(Arc::new(primary.clone()), 0);
+    let task = CopyTask {
+        primary,
+        mirror,
+        mirror_id,
+        segments,
+        spawner,
+        is_awaited: false,
+        queue,
+        cursor: None,
+        first_node_id,
+    };
     let wait_for_end = async {
         let (mut known_position, mut advanced_at) = (None, clock.read_clock());
         while known_position != Some(last_position) {

@@ -12,8 +12,6 @@ use slotdb_format::time::Instant;
 use slotdb_history::{HistoryBucket, LogScanner, UncopiedBatches};
 use slotdb_log::{Candidacy, Epoch, EpochEvent, EpochTag, HedgeDelays, LogError, LogTail, LogWriter, SlotPolicy};
 
-/// It covers a PUT of 0.8 s. Each round of a mirror's node reads this many missing slots.
-const COPY_WINDOW: u32 = 8;
 /// A takeover fails once the bucket has answered nothing for this many renewal intervals.
 const TAKEOVER_TIMEOUT_FACTOR: u32 = 20;
 
@@ -37,33 +35,38 @@ pub(crate) enum TakeoverResult<B> {
     Refused(LogCursor),
 }
 
+/// Reads the log from `cursor` to its end, and gives `on_batch` its committed batches. `None` if the floor has passed `cursor`.
+pub(crate) async fn read_log<B: MirrorBucket>(
+    bucket: &B,
+    cursor: LogCursor,
+    mut on_batch: impl FnMut(SealedBatch),
+) -> Result<Option<LogTail>, StorageError> {
+    let mut scanner = LogScanner::new(bucket.clone(), cursor, UncopiedBatches::Ignore);
+    loop {
+        match scanner.read_batch().await {
+            Ok(Some(batch)) => on_batch(batch),
+            Ok(None) => return Ok(Some(scanner.into_tail())),
+            Err(StorageError::NotRetained { .. }) => return Ok(None),
+            Err(error) => return Err(error),
+        }
+    }
+}
+
 impl<B: MirrorBucket> MirrorEpoch<B> {
-    /// Reads the log from `cursor` to its end, and claims it. `on_batch` gets the committed batches on the way.
+    /// Claims the log whose end [`read_log`] has put in `tail`. `on_batch` gets the batches that have committed since.
     /// `node_id` must be new, since the epoch does not know the claims of an earlier one.
     ///
-    /// Without the read, a claim could choose the slot of an epoch that has no data, and the fences could depose the
+    /// Without that read, a claim could choose the slot of an epoch that has no data, and the fences could depose the
     /// leader of a promoted mirror.
     pub async fn take_over(
         bucket: B,
-        cursor: LogCursor,
-        (node_id, mode): (NodeId, EpochMode),
-        mut on_batch: impl FnMut(SealedBatch),
+        tail: LogTail,
+        (node_id, mode, policy): (NodeId, EpochMode, SlotPolicy),
+        on_batch: impl FnMut(SealedBatch),
     ) -> Result<TakeoverResult<B>, StorageError> {
-        let mut scanner = LogScanner::new(bucket.clone(), cursor, UncopiedBatches::Ignore);
-        loop {
-            match scanner.read_batch().await {
-                Ok(Some(batch)) => on_batch(batch),
-                Ok(None) => break,
-                Err(StorageError::NotRetained { .. }) => return Ok(TakeoverResult::Refused(cursor)),
-                Err(error) => return Err(error),
-            }
-        }
-        let tail = scanner.into_tail();
         if tail.get_cursor().get_role().get_successor(mode).is_none() {
             return Ok(TakeoverResult::Refused(tail.get_cursor()));
         }
-        let policy =
-            SlotPolicy { window: if mode == EpochMode::Copy { COPY_WINDOW } else { 1 }, ..SlotPolicy::default() };
         let started_below = tail.get_end_slot();
         let mut epoch = Epoch::new(
             &tail,

@@ -12,6 +12,6 @@ mod witness;
 pub use copy::{CopyTask, finish_copy, run_copy};
 pub use epoch::MirrorBucket;
 pub use history::{create_seed_cursor, draw_start_position, restart_history};
-pub use promotion::{Promotion, find_promotion, promote_mirror};
+pub use promotion::{Promoter, Promotion, find_promotion};
 pub use source::BatchQueue;
 pub use witness::{check_witness, create_witness, detach_mirror, read_witness};

@@ -1,23 +1,30 @@
 //! Turns a mirror into a primary, with nothing but the mirror's bucket.
 //!
-//! A promotion raises the witness, ends the log with a claim in mode `Promoting`, and publishes the state at that claim
-//! as a checkpoint at a much later position. The old primary may have given the positions in between to other entries.
-//! Any number of processes may run it at once, and any of them completes an interrupted one.
+//! A promotion raises the witnesses, and ends the log with a claim in mode `Promoting`. If the log then says that the mirror
+//! is synchronous, no client has seen a later position, and another claim continues the log as a primary's. Otherwise the
+//! old primary may have given the next positions to other entries, so the state at the fork is published as a checkpoint at
+//! a much later position. Any number of processes may run it at once, and any of them completes an interrupted one.
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use slotdb_checkpoint::{
     CheckpointRecord, Engine, Newest, REPLAY_STEP_BYTES, StorageError, publish_record, read_newest,
 };
 use slotdb_format::ids::{DatabaseId, NodeId, Position};
-use slotdb_format::log::{EpochMode, EpochRole, LiveEpoch, LogCursor, LogHead};
+use slotdb_format::log::{EpochMode, EpochRole, LiveEpoch, LogCursor, LogHead, SealedBatch};
+use slotdb_format::model::MirrorMode;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::stored::witness::WitnessStatus;
+use slotdb_format::stored::witness::{Witness, WitnessStatus};
+use slotdb_format::time::Timestamp;
+use slotdb_history::apply_catalog_effects;
+use slotdb_log::SlotPolicy;
+use slotdb_txn::Catalog;
 
-use crate::epoch::{MirrorBucket, MirrorEpoch, TakeoverResult};
+use crate::epoch::{MirrorBucket, MirrorEpoch, TakeoverResult, read_log};
 use crate::history::{draw_start_position, restart_history};
 use crate::source::{BatchQueue, BatchSource};
-use crate::witness::raise_witness;
+use crate::witness::{raise_witness, read_witness, record_lossless_fork};
 
 /// A longer tail of the log is read twice.
 const MAX_QUEUED_BYTES: usize = 1 << 30;
@@ -28,68 +35,171 @@ const MAX_ATTEMPTS: usize = 20;
 pub struct Promotion {
     /// The promoted database has exactly the primary's entries up to this position.
     pub fork_position: Position,
-    /// The position at which it has that state.
+    /// The position at which it has that state. It is `fork_position` if and only if nothing is lost.
     pub start_position: Position,
+    /// The log time of the fork, unless an earlier promoter has finished.
+    pub fork_time: Option<Timestamp>,
 }
 
-/// `record` is a checkpoint of a prefix that has a witness. `None` unless its promotion has finished.
-pub fn find_promotion(record: &CheckpointRecord) -> Option<Promotion> {
+/// The end of a mirror's log.
+struct Fork {
+    /// Just after the promoting claim.
+    cursor: LogCursor,
+    is_lossless: bool,
+    /// The last batches before it.
+    queue: BatchQueue,
+}
+
+pub struct Promoter<'a, B, E, R> {
+    pub mirror: &'a B,
+    /// The prefix that the mirror's witness names.
+    pub third_bucket: Option<&'a B>,
+    pub mirror_id: DatabaseId,
+    /// Otherwise a promotion that could lose a write fails, if possible before it has changed anything.
+    pub accepts_loss: bool,
+    /// Gives an engine on `mirror`.
+    pub create_engine: E,
+    /// Gives a random element of its argument.
+    pub draw_integer: R,
+}
+
+impl Promotion {
+    pub fn is_lossless(&self) -> bool {
+        self.start_position == self.fork_position
+    }
+
+    fn new_lossless(fork_position: Position, fork_time: Option<Timestamp>) -> Self {
+        Self { fork_position, start_position: fork_position, fork_time }
+    }
+}
+
+/// `record` is a checkpoint of a mirror, and `witness` was read after it. `None` until the fork and the start are final.
+pub fn find_promotion(record: &CheckpointRecord, witness: &Witness) -> Option<Promotion> {
+    if let Some(fork_position) = witness.lossless_fork {
+        return Some(Promotion::new_lossless(fork_position, None));
+    }
     let gap =
         record.catalog.get_position_gaps().last().filter(|_| record.cursor.get_role().mode == EpochMode::Async)?;
-    Some(Promotion { fork_position: gap.start, start_position: gap.end })
+    let fork_time = Some(record.get_oldest_head()).filter(|head| head.position == gap.end).map(|head| head.time);
+    Some(Promotion { fork_position: gap.start, start_position: gap.end, fork_time })
 }
 
-/// Promotes the mirror `mirror_id` unless it has been. Also returns its newest checkpoint.
-/// `third_bucket` is the prefix that the mirror's witness names. `create_engine` gives an engine on `mirror`, and `draw_integer` a random element of its argument.
-pub async fn promote_mirror<B: MirrorBucket>(
-    (mirror, third_bucket): (&B, Option<&B>),
-    mirror_id: DatabaseId,
-    create_engine: impl Fn() -> Result<Engine, StorageError>,
-    mut draw_integer: impl FnMut(RangeInclusive<u64>) -> u64,
-) -> Result<(Promotion, CheckpointRecord), StorageError> {
-    let third_bucket = third_bucket.filter(|_| !is_planted(PlantedBug::PromoteWithoutThirdWitness));
-    for bucket in third_bucket.into_iter().chain([mirror]).filter(|_| !is_planted(PlantedBug::PromoteWithoutWitness)) {
-        raise_witness(bucket, mirror_id, WitnessStatus::Promoted).await?;
-    }
-    let mut log_end = None;
-    for _ in 0..MAX_ATTEMPTS {
-        let Newest { record, floor_condition } = read_newest(mirror).await?;
-        if let Some(promotion) = find_promotion(&record) {
-            return Ok((promotion, record));
-        }
-        let Some((fork, queue)) = &log_end else {
-            let node_id = NodeId(u128::from(draw_integer(0..=u64::MAX)) << 64 | u128::from(draw_integer(0..=u64::MAX)));
-            log_end = end_log(mirror, record.cursor, node_id).await?;
-            continue;
-        };
-        let number = record.number;
-        let source = BatchSource::new(mirror.clone(), queue.clone(), record.cursor.head);
-        match write_state(record, source, create_engine()?, fork).await {
-            Ok(record) => {
-                let start_position = draw_start_position(fork.head.position, &mut draw_integer);
-                publish_record(mirror, skip_positions(record, fork, start_position), floor_condition).await?;
+impl<B, E, R> Promoter<'_, B, E, R>
+where
+    B: MirrorBucket,
+    E: Fn() -> Result<Engine, StorageError>,
+    R: FnMut(RangeInclusive<u64>) -> u64,
+{
+    /// Promotes the mirror unless it has been.
+    pub async fn promote_mirror(mut self) -> Result<Promotion, StorageError> {
+        let (mirror, mut lossy_fork) = (self.mirror, None);
+        for _ in 0..MAX_ATTEMPTS {
+            let Newest { record, floor_condition } = read_newest(mirror).await?;
+            if record.cursor.get_role().mode == EpochMode::Async {
+                return self.read_promotion(&record).await;
             }
-            // The objects of the parent may have been collected.
-            Err(_) if read_newest(mirror).await?.record.number != number => {}
-            Err(error) => return Err(error),
+            let Some(Fork { cursor: fork, queue, .. }) = &lossy_fork else {
+                match self.end_log(&record).await? {
+                    Some(fork) if fork.cursor.get_role().mode == EpochMode::Async => {
+                        return self.read_promotion(&record).await;
+                    }
+                    Some(Fork { cursor, is_lossless: true, .. }) if self.continue_log(cursor).await? => {
+                        return Ok(Promotion::new_lossless(cursor.head.position, Some(cursor.head.time)));
+                    }
+                    fork => lossy_fork = fork.filter(|fork| !fork.is_lossless),
+                }
+                continue;
+            };
+            self.require_accepted_loss()?;
+            let number = record.number;
+            let source = BatchSource::new(mirror.clone(), queue.clone(), record.cursor.head);
+            match write_state(record, source, (self.create_engine)()?, fork).await {
+                Ok(record) => {
+                    let start_position = draw_start_position(fork.head.position, &mut self.draw_integer);
+                    publish_record(mirror, skip_positions(record, fork, start_position), floor_condition).await?;
+                }
+                // The objects of the parent may have been collected.
+                Err(_) if read_newest(mirror).await?.record.number != number => {}
+                Err(error) => return Err(error),
+            }
         }
+        Err(StorageError::Unavailable(format!(
+            "other processes have changed the mirror during {MAX_ATTEMPTS} attempts"
+        )))
     }
-    Err(StorageError::Unavailable(format!("other processes have changed the mirror during {MAX_ATTEMPTS} attempts")))
+
+    async fn read_promotion(&self, record: &CheckpointRecord) -> Result<Promotion, StorageError> {
+        let promotion = read_witness(self.mirror).await?.and_then(|(witness, _)| find_promotion(record, &witness));
+        promotion
+            .ok_or_else(|| StorageError::InvalidArgument("the prefix holds a database that is no mirror".to_owned()))
+    }
+
+    fn require_accepted_loss(&self) -> Result<(), StorageError> {
+        let problem =
+            "the mirror is not synchronous, so a promotion loses the writes that it lacks; pass --accept-loss";
+        self.accepts_loss.then_some(()).ok_or_else(|| StorageError::InvalidArgument(problem.to_owned()))
+    }
+
+    fn create_claim(&mut self, mode: EpochMode) -> (NodeId, EpochMode, SlotPolicy) {
+        let [high, low] = [(); 2].map(|()| u128::from((self.draw_integer)(0..=u64::MAX)));
+        (NodeId(high << 64 | low), mode, SlotPolicy { window: 1, ..SlotPolicy::default() })
+    }
+
+    async fn raise_witnesses(&self) -> Result<(), StorageError> {
+        let third_bucket = self.third_bucket.filter(|_| !is_planted(PlantedBug::PromoteWithoutThirdWitness));
+        for bucket in third_bucket.into_iter().chain([self.mirror]) {
+            if !is_planted(PlantedBug::PromoteWithoutWitness) {
+                raise_witness(bucket, self.mirror_id, WitnessStatus::Promoted).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the log after `record`, and ends it unless another process has. If that has also continued it, the cursor is in
+    /// mode `Async`. `None` if another process has prevented the claim.
+    async fn end_log(&mut self, record: &CheckpointRecord) -> Result<Option<Fork>, StorageError> {
+        let (queue, catalog) =
+            (BatchQueue::new(record.cursor.head.position, MAX_QUEUED_BYTES), Mutex::new(record.catalog.clone()));
+        let on_batch = |batch: SealedBatch| {
+            apply_catalog_effects(&mut catalog.lock(), &batch.batch);
+            queue.push_batch(batch);
+        };
+        let is_lossless = || is_synchronous(&catalog.lock());
+        let reading = read_log(self.mirror, record.cursor, on_batch);
+        let tail = match self.accepts_loss {
+            true => futures::try_join!(reading, self.raise_witnesses())?.0,
+            false => reading.await?,
+        };
+        let Some(tail) = tail else { return Ok(None) };
+        if !self.accepts_loss && tail.get_cursor().get_role().mode == EpochMode::Copy {
+            is_lossless().then_some(()).map_or_else(|| self.require_accepted_loss(), Ok)?;
+            self.raise_witnesses().await?;
+        }
+        let claim = self.create_claim(EpochMode::Promoting);
+        let cursor = match MirrorEpoch::take_over(self.mirror.clone(), tail, claim, on_batch).await? {
+            TakeoverResult::Active(epoch) => epoch.get_read_cursor(),
+            TakeoverResult::Refused(cursor) => cursor,
+        };
+        let is_lossless = is_lossless();
+        Ok((cursor.get_role().mode != EpochMode::Copy).then_some(Fork { cursor, is_lossless, queue }))
+    }
+
+    /// Makes the log after `fork` that of a primary, whose nodes then elect a leader. Returns whether it is one.
+    async fn continue_log(&mut self, fork: LogCursor) -> Result<bool, StorageError> {
+        let recording = record_lossless_fork(self.mirror, fork.head.position);
+        let Some(tail) = futures::try_join!(read_log(self.mirror, fork, drop), recording)?.0 else { return Ok(false) };
+        if tail.get_cursor().get_role().mode == EpochMode::Async {
+            return Ok(true);
+        }
+        let result =
+            MirrorEpoch::take_over(self.mirror.clone(), tail, self.create_claim(EpochMode::Async), drop).await?;
+        Ok(matches!(result, TakeoverResult::Active(_)))
+    }
 }
 
-/// Returns the cursor just after the promoting claim, which may be another process's, and the last batches before it.
-async fn end_log<B: MirrorBucket>(
-    mirror: &B,
-    cursor: LogCursor,
-    node_id: NodeId,
-) -> Result<Option<(LogCursor, BatchQueue)>, StorageError> {
-    let queue = BatchQueue::new(cursor.head.position, MAX_QUEUED_BYTES);
-    let on_batch = |batch| queue.push_batch(batch);
-    let end = match MirrorEpoch::take_over(mirror.clone(), cursor, (node_id, EpochMode::Promoting), on_batch).await? {
-        TakeoverResult::Active(epoch) => epoch.get_read_cursor(),
-        TakeoverResult::Refused(cursor) => cursor,
-    };
-    Ok((end.get_role().mode == EpochMode::Promoting).then_some((end, queue)))
+fn is_synchronous(catalog: &Catalog) -> bool {
+    catalog.get_mirror().is_some_and(|setting| setting.mode == MirrorMode::Sync)
+        || is_planted(PlantedBug::PromoteAsynchronousAsLossless)
 }
 
 /// The unpublished successor of `parent` that has the state at `fork`.

@@ -1,25 +1,29 @@
 //! Committed batches in log order: from memory if they are there, and otherwise from the bucket.
-//!
-//! Invariant: a returned batch has its values, and no reference to a segment.
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use slotdb_checkpoint::{SegmentFetcher, StorageError};
+use slotdb_checkpoint::StorageError;
 use slotdb_format::ids::Position;
 use slotdb_format::log::{CommittedBatch, LogHead, SealedBatch};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::segment::SegmentError;
+use slotdb_format::time::Instant;
 use slotdb_history::{HistoryBucket, HistoryScanner, UncopiedBatches};
-use slotdb_lsm::segments::inline_batches;
+use slotdb_lsm::segments::{SegmentReader, inline_batches};
 use slotdb_lsm::table::ReadPriority;
+use tokio::sync::Notify;
 
 /// Bounds the headers in a slot's envelope.
 const MAX_STEP_BATCHES: usize = 2048;
 
 /// The last committed batches of a log. Clones share them.
 #[derive(Clone)]
-pub struct BatchQueue(Arc<Mutex<QueueState>>);
+pub struct BatchQueue {
+    state: Arc<Mutex<QueueState>>,
+    /// For a new batch, and for a requested probe.
+    events: Arc<[Notify; 2]>,
+}
 
 struct QueueState {
     batches: VecDeque<SealedBatch>,
@@ -27,16 +31,51 @@ struct QueueState {
     max_bytes: usize,
     /// The log is committed up to here.
     end_position: Position,
+    /// The latest time at which the leader has added batches or requested a probe, on its own clock.
+    sent_at: Option<Instant>,
 }
 
 impl BatchQueue {
     pub fn new(end_position: Position, max_bytes: usize) -> Self {
-        Self(Arc::new(Mutex::new(QueueState { batches: VecDeque::new(), byte_count: 0, max_bytes, end_position })))
+        let state = QueueState { batches: VecDeque::new(), byte_count: 0, max_bytes, end_position, sent_at: None };
+        Self { state: Arc::new(Mutex::new(state)), events: Arc::default() }
+    }
+
+    /// As [`Self::push_batch`] for each of `batches`, which the leader has at its time `sent_at`.
+    pub fn push_batches(&self, batches: Vec<SealedBatch>, sent_at: Instant) {
+        batches.into_iter().for_each(|batch| self.push_batch(batch));
+        self.send_event(0, sent_at);
+    }
+
+    /// Asks for a proof that the mirror's log had not ended at the leader's time `sent_at`.
+    pub fn request_probe(&self, sent_at: Instant) {
+        self.send_event(1, sent_at);
+    }
+
+    fn send_event(&self, event_index: usize, sent_at: Instant) {
+        let mut state = self.state.lock();
+        state.sent_at = state.sent_at.max(Some(sent_at));
+        self.events[event_index].notify_one();
+    }
+
+    pub(crate) async fn wait_for_batch_after(&self, position: Position) {
+        while self.get_end_position() <= position {
+            self.events[0].notified().await;
+        }
+    }
+
+    pub(crate) async fn wait_for_probe_request(&self) {
+        self.events[1].notified().await
+    }
+
+    /// A request to the mirror that starts after this call starts after the returned time of the leader.
+    pub(crate) fn get_sent_time(&self) -> Option<Instant> {
+        self.state.lock().sent_at
     }
 
     /// `batch` is after those of earlier calls, possibly with a gap. The oldest batches are dropped past the size limit.
-    pub fn push_batch(&self, batch: SealedBatch) {
-        let mut state = self.0.lock();
+    pub(crate) fn push_batch(&self, batch: SealedBatch) {
+        let mut state = self.state.lock();
         state.end_position = state.end_position.max(batch.get_head().position);
         state.byte_count += batch.get_memory_bytes();
         state.batches.push_back(batch);
@@ -46,18 +85,18 @@ impl BatchQueue {
     }
 
     pub(crate) fn release_batches(&self, position: Position) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         while state.batches.front().is_some_and(|batch| batch.get_head().position <= position) {
             state.drop_first();
         }
     }
 
     pub(crate) fn get_end_position(&self) -> Position {
-        self.0.lock().end_position
+        self.state.lock().end_position
     }
 
     fn find_batch_after(&self, position: Position) -> Option<SealedBatch> {
-        let batches = &self.0.lock().batches;
+        let batches = &self.state.lock().batches;
         let index = batches.binary_search_by_key(&position, |batch| batch.encoded.header.previous_position).ok()?;
         Some(batches[index].clone())
     }
@@ -76,48 +115,22 @@ pub(crate) struct BatchSource<B> {
     /// The end of the returned batches. Only its position is exact.
     head: LogHead,
     scanner: Option<HistoryScanner<B>>,
-    segments: Arc<SegmentFetcher>,
-    /// The queued batches up to here may refer to collected segments, so they come from the history.
-    collected_position: Position,
+    /// The queued batches up to here may refer to collected segments, so they come from the history, which has their values.
+    pub collected_position: Position,
 }
 
 impl<B: HistoryBucket> BatchSource<B> {
     pub fn new(bucket: B, queue: BatchQueue, start: LogHead) -> Self {
-        let segments = SegmentFetcher::new(Arc::new(bucket.clone()), 0);
-        Self { bucket, queue, head: start, scanner: None, segments, collected_position: Position(0) }
+        Self { bucket, queue, head: start, scanner: None, collected_position: Position(0) }
     }
 
-    /// Returns the next batches, of about `max_bytes` before compression, and whether more are known to follow.
-    /// A call after an error continues the log.
+    pub async fn wait_for_batch(&mut self) {
+        self.queue.wait_for_batch_after(self.head.position).await
+    }
+
+    /// Returns the next batches, of about `max_bytes` with their values and before compression, and whether more are
+    /// known to follow. A call after an error continues the log.
     pub async fn read_step(&mut self, max_bytes: usize) -> Result<(Vec<SealedBatch>, bool), StorageError> {
-        let start = self.head;
-        let (batches, is_behind) = self.collect_batches(max_bytes).await?;
-        let error = match self.inline_values(batches).await {
-            Ok(batches) => return Ok((batches, is_behind)),
-            Err(error) => error,
-        };
-        let end = std::mem::replace(&mut self.head, start);
-        self.scanner = None;
-        if !matches!(error, SegmentError::Missing(_)) {
-            return Err(error.into());
-        }
-        self.collected_position = end.position;
-        Ok((Vec::new(), true))
-    }
-
-    async fn inline_values(&mut self, mut batches: Vec<SealedBatch>) -> Result<Vec<SealedBatch>, SegmentError> {
-        let has_references = |batch: &SealedBatch| {
-            batch.batch.entries.has_references() && !is_planted(PlantedBug::MirrorCopiesReferences)
-        };
-        let selected = Vec::from_iter(batches.iter().filter(|batch| has_references(batch)).map(CommittedBatch::from));
-        let inlined = inline_batches(&*self.segments, &selected, ReadPriority::Background).await?;
-        for (batch, inlined) in batches.iter_mut().filter(|batch| has_references(batch)).zip(inlined) {
-            *batch = seal_batch(&inlined);
-        }
-        Ok(batches)
-    }
-
-    async fn collect_batches(&mut self, max_bytes: usize) -> Result<(Vec<SealedBatch>, bool), StorageError> {
         let (mut batches, mut byte_count, end_position) = (Vec::new(), 0, self.queue.get_end_position());
         while self.head.position < end_position && byte_count < max_bytes && batches.len() < MAX_STEP_BATCHES {
             let batch = match self.read_batch().await {
@@ -148,6 +161,23 @@ impl<B: HistoryBucket> BatchSource<B> {
         self.scanner = Some(scanner);
         Ok(committed.as_ref().map(seal_batch))
     }
+}
+
+pub(crate) fn has_references(batch: &SealedBatch) -> bool {
+    batch.batch.entries.has_references() && !is_planted(PlantedBug::MirrorCopiesReferences)
+}
+
+/// `batches` with their values, and with no reference to a segment. The values come from their writers' memory if they can.
+pub(crate) async fn inline_values(
+    segments: Arc<dyn SegmentReader>,
+    mut batches: Vec<SealedBatch>,
+) -> Result<Vec<SealedBatch>, SegmentError> {
+    let selected = Vec::from_iter(batches.iter().filter(|batch| has_references(batch)).map(CommittedBatch::from));
+    let inlined = inline_batches(&*segments, &selected, ReadPriority::Bulk).await?;
+    for (batch, inlined) in batches.iter_mut().filter(|batch| has_references(batch)).zip(inlined) {
+        *batch = seal_batch(&inlined);
+    }
+    Ok(batches)
 }
 
 /// Only the positions and the time of the result's header have a meaning.

@@ -1,6 +1,6 @@
 //! Reads and raises the witness.
 use slotdb_checkpoint::{CheckpointBucket, StorageError};
-use slotdb_format::ids::DatabaseId;
+use slotdb_format::ids::{DatabaseId, Position};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::witness::{Witness, WitnessReading, WitnessStatus};
@@ -50,6 +50,23 @@ pub async fn create_witness(bucket: &impl CheckpointBucket, witness: &Witness) -
 /// mirror has one.
 pub async fn detach_mirror(bucket: &impl CheckpointBucket, mirror_id: DatabaseId) -> Result<(), StorageError> {
     raise_witness(bucket, mirror_id, WitnessStatus::Detached).await.map(drop)
+}
+
+/// Records in the promoted witness of `mirror` that its log continues from `fork_position`.
+pub(crate) async fn record_lossless_fork(
+    mirror: &impl CheckpointBucket,
+    fork_position: Position,
+) -> Result<(), StorageError> {
+    let (path, mut put_result) = (ObjectName::Witness.to_string(), None);
+    loop {
+        let (witness, version) = read_witness(mirror).await?.ok_or(StorageError::Missing { path: path.clone() })?;
+        if witness.lossless_fork.is_some() {
+            return Ok(());
+        }
+        put_result.take().transpose()?;
+        let witness = Witness { lossless_fork: Some(fork_position), ..witness };
+        put_result = Some(mirror.put_object(&path, witness.encode(), PutCondition::IfMatch(version)).await);
+    }
 }
 
 /// Changes the status from `Attached` to `status`, unless it has that.

@@ -122,8 +122,18 @@ impl Connection {
         database_id: DatabaseId,
         authorize: impl FnOnce(&Hello) -> Result<T, NetError>,
     ) -> Result<T, NetError> {
-        let mut is_negotiated = false;
+        self.receive_hello_as(|_| database_id, authorize).await
+    }
+
+    /// As [`Self::receive_hello`], for a node that has the id which `select_id` returns.
+    pub async fn receive_hello_as<T>(
+        &mut self,
+        select_id: impl FnOnce(&Hello) -> DatabaseId,
+        authorize: impl FnOnce(&Hello) -> Result<T, NetError>,
+    ) -> Result<T, NetError> {
+        let (mut is_negotiated, mut database_id) = (false, DatabaseId::default());
         let result = self.read_handshake_message().await.and_then(|hello: Hello| {
+            database_id = select_id(&hello);
             let (min_version, max_version) = get_protocol_versions(hello.is_peer).into_inner();
             if hello.protocol_version < min_version {
                 let upgrade_step =

@@ -62,7 +62,12 @@ impl Checkpoints {
                         .await
                         .map(|response| crate::mirror::limit_erasure(&context, response)),
                     Query::KeyErasure { position } => service.check_key_erasure(position).await,
-                    _ => service.read_retained_history(request, &end).await,
+                    _ => {
+                        let result = service.read_retained_history(request, &end).await;
+                        result.and_then(|response| {
+                            slotdb_cluster::require_released(&context.mirror_status.lock(), response)
+                        })
+                    }
                 };
                 EncodedResponse::new(request_id, result)
             };

@@ -91,6 +91,7 @@ async fn open_node(
     context.spawn_client_task(context.statistics.clone().probe_scheduling_delay());
     let clock = Clock::new(faults.clock_offset_ms);
     let config = NodeConfig {
+        database_id,
         node_id: NodeId(rand::random()),
         address: context.options.advertise_address.clone().unwrap_or_else(|| address.to_string()),
         started_at,

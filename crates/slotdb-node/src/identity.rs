@@ -8,6 +8,7 @@ use slotdb_backup::{PrefixKind, classify_prefix, read_predecessor_id};
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::log::DatabaseSeal;
 use slotdb_format::time::MAX_CLOCK_SKEW_MS;
+use slotdb_format::wire::Hello;
 use slotdb_net::NetError;
 use slotdb_store::{Bucket, ObjectClient};
 
@@ -24,6 +25,8 @@ pub struct Identity {
     pub seal: OnceLock<DatabaseSeal>,
     /// The sealed database that this one has replaced. Its nodes may not know that, so their notices do not count.
     pub predecessor_id: OnceLock<DatabaseId>,
+    /// The databases that this one continues without loss, or would after its promotion. Their clients may connect.
+    pub accepted_ids: Mutex<Vec<DatabaseId>>,
     /// False if the operator has named the database, or if no client or load balancer can know the address.
     pub accepts_notices: bool,
     /// The database of a running cluster that expects one of its nodes at this address, and when it last said so.
@@ -37,9 +40,16 @@ impl Identity {
             database_id,
             seal: OnceLock::new(),
             predecessor_id: OnceLock::new(),
+            accepted_ids: Mutex::default(),
             accepts_notices,
             notice: Mutex::default(),
         }
+    }
+
+    /// The id under which the node answers `hello`.
+    pub fn select_id(&self, hello: &Hello) -> DatabaseId {
+        let is_accepted = |id: &DatabaseId| !hello.is_peer && self.accepted_ids.lock().contains(id);
+        hello.database_id.filter(is_accepted).unwrap_or(self.database_id)
     }
 
     /// An authenticated node has said that this address belonged to a node of `expected_id`.

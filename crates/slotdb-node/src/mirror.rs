@@ -10,7 +10,7 @@ use slotdb_format::stored::lease::RENEWAL_INTERVAL;
 use slotdb_format::stored::witness::{WitnessLocation, WitnessReading};
 use slotdb_format::wire::MirrorProgress;
 use slotdb_mirror::{BatchQueue, CopyTask, check_witness, run_copy};
-use slotdb_store::{Bucket, ObjectClient};
+use slotdb_store::{Bucket, ObjectClient, SegmentFetcher, start_threads};
 use tokio::sync::OnceCell;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -27,14 +27,18 @@ struct MirrorClient {
     opened: [OnceCell<(Bucket, ObjectClient)>; 2],
 }
 
-#[derive(Default)]
 pub struct MirrorTasks {
+    segments: Arc<SegmentFetcher>,
     client: Option<Arc<MirrorClient>>,
     /// Dropping the guard ends the copy task.
     copy: Option<(BatchQueue, DropGuard)>,
 }
 
 impl MirrorTasks {
+    pub fn new(segments: Arc<SegmentFetcher>) -> Self {
+        Self { segments, client: None, copy: None }
+    }
+
     pub fn handle_output(&mut self, context: &Arc<Context>, output: MirrorOutput) {
         let (runtime, task_context) = (&context.runtimes.background, context.clone());
         match output {
@@ -53,21 +57,25 @@ impl MirrorTasks {
                     position,
                     context.options.tuning.backlog_bytes.saturating_mul(QUEUE_BACKLOG_FACTOR),
                 );
-                let task =
-                    copy_log(task_context, self.get_client(setting), queue.clone(), cursor.map(|cursor| *cursor));
+                let (is_awaited, client) = (setting.is_awaited(), self.get_client(setting));
+                let sources = (queue.clone(), self.segments.clone());
+                let task = copy_log(task_context, (client, is_awaited), sources, cursor.map(|cursor| *cursor));
                 let cancellation = CancellationToken::new();
                 self.copy = Some((queue, cancellation.clone().drop_guard()));
                 context.spawn_essential_task(runtime, "mirror", async move {
                     _ = cancellation.run_until_cancelled(task).await
                 });
             }
-            MirrorOutput::Copy(batches) => {
-                let (queue, _) = self.copy.as_ref().expect("a copy task runs");
-                batches.into_iter().for_each(|batch| queue.push_batch(batch));
-            }
+            MirrorOutput::Copy { batches, sent_at } => self.get_queue().push_batches(batches, sent_at),
+            MirrorOutput::Probe { sent_at } => self.get_queue().request_probe(sent_at),
+            MirrorOutput::AcceptDatabases(ids) => *context.identity.accepted_ids.lock() = ids,
             MirrorOutput::StopCopy => self.copy = None,
             MirrorOutput::SealLog(seal) => context.spawn_task(runtime, seal_log(task_context, seal)),
         }
+    }
+
+    fn get_queue(&self) -> &BatchQueue {
+        &self.copy.as_ref().expect("a copy task runs").0
     }
 
     fn get_client(&mut self, setting: MirrorSetting) -> Arc<MirrorClient> {
@@ -105,23 +113,30 @@ fn send_input(context: &Context, input: MirrorInput) {
     context.inputs.push_completion(Event::Input(Input::Mirror(Box::new(input))));
 }
 
-async fn copy_log(context: Arc<Context>, client: Arc<MirrorClient>, queue: BatchQueue, cursor: Option<LogCursor>) {
+async fn copy_log(
+    context: Arc<Context>,
+    (client, is_awaited): (Arc<MirrorClient>, bool),
+    (queue, segments): (BatchQueue, Arc<SegmentFetcher>),
+    cursor: Option<LogCursor>,
+) {
     let (mirror_id, on_progress) =
-        (client.setting.mirror_id, |progress| send_input(&context, MirrorInput::Progress(progress)));
+        (client.setting.mirror_id, |progress| send_input(&context, MirrorInput::Progress(Box::new(progress))));
     let open = async || {
         let (bucket, mirror) = client.open_bucket(&context, WitnessLocation::Mirror).await?;
-        bucket.select_checksum().await.map(|_| mirror.clone()).map_err(|error| error.to_string())
+        bucket.select_checksum().await.map_err(|error| error.to_string())?;
+        start_threads("mirror").map(|spawner| (mirror.clone(), spawner)).map_err(|error| error.to_string())
     };
-    let mirror = loop {
+    let (mirror, spawner) = loop {
         match open().await {
-            Ok(mirror) => break mirror,
+            Ok(opened) => break opened,
             Err(error) => on_progress(create_error_report(mirror_id, &error)),
         }
         tokio::time::sleep(RENEWAL_INTERVAL).await;
     };
     let primary = ObjectClient::from_bucket(&context.options.bucket);
-    run_copy(CopyTask { primary, mirror, mirror_id, queue, cursor, first_node_id: NodeId(rand::random()) }, on_progress)
-        .await
+    let first_node_id = NodeId(rand::random());
+    let task = CopyTask { primary, mirror, mirror_id, segments, spawner, is_awaited, queue, cursor, first_node_id };
+    run_copy(task, on_progress).await
 }
 
 fn create_error_report(mirror_id: DatabaseId, error: &str) -> MirrorProgress {

@@ -15,6 +15,7 @@ mod sequencer;
 mod state;
 mod writers;
 
+pub use catalog::mirror::decode_mirror_effect;
 pub use catalog::{Catalog, CatalogExtension, Format1Catalog, Format2Catalog};
 pub use erasure::hashed_keys::create_hashed_key;
 pub use erasure::key_erasure::check_key_erasure;

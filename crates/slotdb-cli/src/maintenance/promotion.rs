@@ -10,7 +10,6 @@ use slotdb_backup::{
     LogEntry, list_unfolded_inserts, promote_database, read_mirror_setting, read_promotion, scan_log, seal_database,
 };
 use slotdb_format::log::DatabaseSeal;
-use slotdb_format::stored::witness::WitnessStatus;
 use slotdb_mirror::{Promotion, read_witness};
 use slotdb_store::{ObjectClient, StorageError};
 
@@ -21,7 +20,7 @@ use crate::mirror::{MirrorAccessArgs, WitnessAccessArgs};
 
 #[derive(clap::Args)]
 pub struct PromoteArgs {
-    /// Give up the primary's writes that the mirror lacks. The mirror is asynchronous, so there may always be some.
+    /// Give up the primary's writes that the mirror lacks. Only a synchronous mirror is promoted without it.
     #[arg(long)]
     accept_loss: bool,
     #[command(flatten)]
@@ -52,11 +51,6 @@ pub async fn run_promote(args: PromoteArgs, source: &Source, printer: &mut Print
     let Some((witness, _)) = read_witness(&source.client).await? else {
         bail!("{url} is not a mirror; pass the URL that `slotdb mirror add` was given as --bucket");
     };
-    ensure!(
-        args.accept_loss || witness.status != WitnessStatus::Attached,
-        "a promotion loses the writes that {url} lacks, and ends database {} for good; pass --accept-loss",
-        witness.primary_id
-    );
     source.bucket.select_checksum().await.with_context(|| format!("cannot write to {url}"))?;
     let mut third_bucket = None;
     if let Some(url) = &witness.third_url {
@@ -64,8 +58,8 @@ pub async fn run_promote(args: PromoteArgs, source: &Source, printer: &mut Print
         bucket.select_checksum().await.with_context(|| format!("cannot write to the witness {url}"))?;
         third_bucket = Some(ObjectClient::from_bucket(&bucket));
     }
-    let (Promotion { fork_position, start_position }, fork_time) =
-        promote_database((&source.client, third_bucket.as_ref()), witness.mirror_id).await.map_err(
+    let promotion @ Promotion { fork_position, start_position, fork_time } =
+        promote_database((&source.client, third_bucket.as_ref()), witness.mirror_id, args.accept_loss).await.map_err(
             |error| match error {
                 StorageError::InvalidArgument(_) => anyhow::Error::from(error),
                 error => Incomplete::new(&error.into(), "the promotion may have begun; run the command again").into(),
@@ -74,13 +68,15 @@ pub async fn run_promote(args: PromoteArgs, source: &Source, printer: &mut Print
     let database_id = witness.mirror_id.to_string();
     let result = json!({
         "database_id": database_id, "fork_position": fork_position, "fork_time_ms": fork_time, "start_position": start_position,
+        "is_lossless": promotion.is_lossless(),
     });
     printer.print_item(&result, |_| {
         let time = fork_time.map(|time| format!(" of {}", format_time(time.0))).unwrap_or_default();
-        format!(
-            "{url} is promoted. It has the writes up to position {fork_position}{time}, and continues from position {start_position}\n\
-             database: {database_id}"
-        )
+        let outcome = match promotion.is_lossless() {
+            true => "which are all that any client has seen".to_owned(),
+            false => format!("and continues from position {start_position}"),
+        };
+        format!("{url} is promoted. It has the writes up to position {fork_position}{time}, {outcome}\ndatabase: {database_id}")
     })?;
     Ok(ExitCode::SUCCESS)
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
-use slotdb::model::{MirrorSetting, MirrorStatus, PrimaryStatus, Query};
+use slotdb::model::{MirrorMode, MirrorSetting, MirrorStatus, PrimaryStatus, Query};
 use slotdb::{Database, Error};
 use slotdb_backup::{reserve_mirror, seed_mirror};
 use slotdb_format::cluster_version::ClusterVersion;
@@ -26,7 +26,7 @@ use crate::maintenance::{create_progress_bar, require_database};
 pub enum MirrorCommand {
     /// Copy the database into an empty prefix, and make the leader copy each later commit there.
     Add(Invocation<AddArgs>),
-    /// Change how far the mirror may lag.
+    /// Change whether answers wait for the mirror, or how far it may lag.
     Set(Invocation<SetArgs>),
     /// Stop copying. The mirror's prefix stays, and can no longer be promoted.
     Remove(Invocation<RemoveArgs>),
@@ -52,12 +52,22 @@ pub struct AddArgs {
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 pub struct SetArgs {
+    /// With sync, every answer waits until the mirror has what it reveals, so a promotion loses nothing. An outage of the
+    /// mirror then stops reads and writes.
+    #[arg(long)]
+    mode: Option<ModeName>,
     /// Accept no write while the mirror lacks a commit of this age, such as 5s. An outage of the mirror then stops writes.
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     max_lag: Option<Duration>,
     /// Accept writes at any lag, as a new mirror does.
     #[arg(long)]
     no_max_lag: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum ModeName {
+    Async,
+    Sync,
 }
 
 #[derive(clap::Args)]
@@ -77,7 +87,7 @@ pub fn run_mirror_command(command: MirrorCommand) -> anyhow::Result<ExitCode> {
     tokio::runtime::Runtime::new()?.block_on(async {
         match command {
             MirrorCommand::Add(invocation) => invocation.run_write(add_mirror).await,
-            MirrorCommand::Set(invocation) => invocation.run_write(set_max_lag).await,
+            MirrorCommand::Set(invocation) => invocation.run_write(change_setting).await,
             MirrorCommand::Remove(invocation) => invocation.run_write(remove_mirror).await,
             MirrorCommand::Status(invocation) => invocation.run(status::show_status).await,
         }
@@ -127,7 +137,7 @@ async fn add_mirror(args: AddArgs, database: &Database, printer: &mut Printer) -
         .await
         .context("the nodes serve another database than --bucket")?;
     let setting =
-        MirrorSetting { url: url.clone(), mirror_id: primary_id, max_lag_ms: None, witness_url: args.witness };
+        MirrorSetting { witness_url: args.witness, ..MirrorSetting::new(primary_id, url.clone(), primary_id) };
     setting.validate()?;
     mirror.check_requirements().await.context("cannot use the mirror's bucket")?;
     if let Some(bucket) = &third_bucket {
@@ -178,9 +188,33 @@ async fn wait_for_catch_up(database: &Database, position: slotdb::Position) -> a
     }
 }
 
-async fn set_max_lag(args: SetArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+/// Each entry waits until the mirror has the one before, which also shows that the mirror follows.
+async fn set_mode(mode: MirrorMode, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    loop {
+        let current = require_mirror(database).await?.setting;
+        let position = database.query(Query::Tables).await.context("cannot change the mode")?.position;
+        wait_for_catch_up(database, position)
+            .await
+            .context("cannot change the mode while the mirror does not follow")?;
+        if current.mode == mode {
+            printer.print_item(&json!({ "mode": mode, "position": position }), |_| status::describe_mode(mode))?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        let mode = if current.mode == MirrorMode::Transition { mode } else { MirrorMode::Transition };
+        database
+            .set_mirror(current.mirror_id, false, Some(MirrorSetting { mode, ..current.to_next_revision() }))
+            .await?;
+    }
+}
+
+async fn change_setting(args: SetArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    match args.mode {
+        Some(ModeName::Async) => return set_mode(MirrorMode::Async, database, printer).await,
+        Some(ModeName::Sync) => return set_mode(MirrorMode::Sync, database, printer).await,
+        None => {}
+    }
     let max_lag_ms = args.max_lag.map(slotdb_format::time::convert_to_ms);
-    let setting = MirrorSetting { max_lag_ms, ..require_mirror(database).await?.setting };
+    let setting = MirrorSetting { max_lag_ms, ..require_mirror(database).await?.setting.to_next_revision() };
     let position = database.set_mirror(setting.mirror_id, false, Some(setting)).await?;
     let result = json!({ "max_lag_ms": max_lag_ms, "position": position });
     printer.print_item(&result, |_| status::describe_max_lag(max_lag_ms))?;

@@ -3,7 +3,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::ensure;
-use slotdb::model::{MirrorStatus, PrimaryStatus};
+use slotdb::model::{MirrorMode, MirrorStatus, PrimaryStatus};
 use slotdb::{Database, Position};
 use slotdb_format::stored::lease::RENEWAL_INTERVAL;
 use slotdb_store::RETRY_TIMEOUT;
@@ -31,6 +31,7 @@ fn describe_status(status: &MirrorStatus) -> String {
                     setting.url
                 )),
                 setting.witness_url.as_ref().map(|url| format!("witness: {url}")),
+                Some(describe_mode(setting.mode)),
                 Some(describe_max_lag(setting.max_lag_ms)),
                 status.error.as_ref().map(|error| format!("mirror error: {error}")),
                 status
@@ -44,6 +45,15 @@ fn describe_status(status: &MirrorStatus) -> String {
             format!("this database is a mirror, at position {position} of {}{note}", format_time(time_ms.0))
         }
     }
+}
+
+pub(super) fn describe_mode(mode: MirrorMode) -> String {
+    let name = match mode {
+        MirrorMode::Async => "async",
+        MirrorMode::Transition => "changing; `slotdb mirror set --mode` completes that",
+        MirrorMode::Sync => "sync",
+    };
+    format!("mirror mode: {name}")
 }
 
 pub(super) fn describe_max_lag(max_lag_ms: Option<u64>) -> String {

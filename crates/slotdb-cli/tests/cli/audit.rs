@@ -32,6 +32,12 @@ fn promises_hold_with_a_mirror_and_in_its_promotion() {
 }
 
 #[test]
+fn promises_hold_across_the_promotion_of_a_synchronous_mirror() {
+    let report = check_run("--duration-s 14 --clients 8 --mirror sync");
+    assert_eq!(report.event_counts.get("switch_overs"), Some(&1), "{report}");
+}
+
+#[test]
 fn promises_hold_under_overload_through_every_interface() {
     let report = check_run(
         "--duration-s 8 --clients 4 --overload-writes 2000 --http-callers 2 --embedded --tls --backups 1 \

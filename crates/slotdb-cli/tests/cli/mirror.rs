@@ -1,5 +1,7 @@
 //! A mirror on real processes. Each region has its own emulator, which refuses the other region's credentials.
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -425,4 +427,116 @@ fn mirror_catches_up_after_an_outage_that_is_longer_than_the_retention() {
     let node = regions.start_primary_node();
     regions.wait_until_mirrored(&node, &put_row(&node, &["seats", "4", "40"]), 60).unwrap();
     assert_eq!(scan_values(&regions.start_mirror_node(), &["seats", "--stale"]), json!([10, 20, 30, 40]));
+}
+
+#[test]
+fn synchronous_primary_reveals_nothing_that_its_mirror_lacks() {
+    let (regions, node) = Regions::start();
+    regions.west.run_command(MIRROR, &["promote"]).expect_error("--accept-loss");
+    run_client(&node, &["mirror", "set", "--mode", "sync"]);
+    assert_eq!(get_status(&node)["mode"], "sync");
+    let position = put_row(&node, &["seats", "2", "20"]);
+    assert!(get_status(&node)["mirrored_position"].as_u64() >= position.as_u64());
+
+    regions.cut_off_mirror();
+    assert_ne!(put_briefly(&node, "3").exit_code, Some(0));
+    for flags in [&["get", "seats", "3"][..], &["get", "seats", "3", "--local"], &["get", "seats", "3", "--stale"]] {
+        let output = node.run_client(&[flags, &SHORT_TIMEOUT].concat());
+        assert!(output.stdout.is_empty() && output.exit_code != Some(0), "{output:?}");
+    }
+    put_briefly(&node, "4").expect_error("synchronous mirror");
+
+    regions.west.emulator.clear_faults();
+    wait_until("the primary serves again", || put_briefly(&node, "3").exit_code == Some(0));
+    run_client(&node, &["mirror", "set", "--mode", "async"]);
+    regions.cut_off_mirror();
+    put_row(&node, &["seats", "5", "50"]);
+    regions.west.run_command(MIRROR, &["promote"]).expect_error("--accept-loss");
+}
+
+#[test]
+fn forced_removal_ends_the_wait_for_a_lost_synchronous_mirror() {
+    let (regions, node) = Regions::start();
+    run_client(&node, &["mirror", "set", "--mode", "sync"]);
+    regions.cut_off_mirror();
+    wait_until("the node refuses writes", || put_briefly(&node, "2").stderr.contains("synchronous mirror"));
+    regions.remove_mirror(&node, &["--force"]).expect_exit_code(0);
+    put_row(&node, &["seats", "2", "20"]);
+}
+
+/// Each increment must apply once, and the watch must see each once, without an error.
+#[test]
+fn client_follows_a_switch_over_and_back() {
+    const RETURNED: &str = "s3://test/returned";
+    const WRITER_COUNT: u64 = 8;
+    let (regions, first) = Regions::start();
+    let (east, west) = (&regions.east, &regions.west);
+    let second = regions.start_mirror_node();
+    run_client(&first, &["mirror", "set", "--mode", "sync"]);
+    // The address of the last node is known before that can start.
+    let proxy = east.runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let addresses = [first.addresses.clone(), second.addresses.clone(), proxy.local_addr().unwrap().to_string()];
+    let third_address = Arc::new(OnceLock::<String>::new());
+    east.runtime.spawn(forward_connections(proxy, third_address.clone()));
+    let start_position = Position(put_row(&first, &["seats", "count", r#"{"sold": 0}"#]).as_u64().unwrap());
+    let database_id = run_client(&first, &["status"])[0]["database_id"].as_str().map(|id| id.parse().unwrap());
+    let options = ConnectOptions { timeout: Duration::from_secs(120), database_id, ..Default::default() };
+    let database = east.runtime.block_on(Database::connect_with_options(addresses, options)).unwrap();
+    let (stop, commit_count) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicU64::new(0)));
+    let writers = Vec::from_iter((0..WRITER_COUNT).map(|_| {
+        let (database, stop, commit_count) = (database.clone(), stop.clone(), commit_count.clone());
+        east.runtime.spawn(async move {
+            while !stop.load(Ordering::Relaxed) {
+                let verdict = database.transaction().increment("seats", "count", "sold", 1).commit().await.unwrap();
+                assert_eq!(verdict.outcome, slotdb::Outcome::Committed);
+                commit_count.fetch_add(1, Ordering::Relaxed);
+            }
+        })
+    }));
+    let mut watch = database.watch("seats", slotdb::KeyRange::all(), start_position);
+    let change_count = Arc::new(AtomicU64::new(0));
+    let watcher = east.runtime.spawn({
+        let change_count = change_count.clone();
+        async move {
+            while let Ok(change_set) = watch.next_change_set().await.inspect_err(|error| println!("watch: {error}")) {
+                change_count.fetch_add(change_set.changes.len() as u64, Ordering::Relaxed);
+            }
+        }
+    });
+    let wait_for_commits = || {
+        let expected = commit_count.load(Ordering::Relaxed) + WRITER_COUNT * 10;
+        wait_until("the writers continue", || commit_count.load(Ordering::Relaxed) >= expected);
+    };
+    wait_for_commits();
+    let promotion = west.run_command(MIRROR, &["promote", "--json"]).expect_exit_code(0).parse_lines().remove(0);
+    assert_eq!((&promotion["is_lossless"], &promotion["start_position"]), (&json!(true), &promotion["fork_position"]));
+    wait_for_commits();
+
+    add_mirror(west, east, &second, [MIRROR, RETURNED]).expect_exit_code(0);
+    let third = start_node(east, west, RETURNED);
+    third_address.set(third.addresses.clone()).unwrap();
+    run_client(&second, &["mirror", "set", "--mode", "sync"]);
+    wait_for_commits();
+    east.run_command(RETURNED, &["promote"]).expect_exit_code(0);
+    wait_for_commits();
+    stop.store(true, Ordering::Relaxed);
+    writers.into_iter().for_each(|writer| east.runtime.block_on(writer).unwrap());
+    let commit_count = commit_count.load(Ordering::Relaxed);
+    assert_eq!(run_client(&third, &["get", "seats", "count"])[0]["value"]["sold"], commit_count);
+    wait_until("the watch has every change", || {
+        watcher.is_finished() || change_count.load(Ordering::Relaxed) >= commit_count
+    });
+    assert_eq!(change_count.load(Ordering::Relaxed), commit_count);
+    east.run_command(RETURNED, &["verify"]).expect_exit_code(0);
+}
+
+/// Closes each connection until `address` is set.
+async fn forward_connections(listener: tokio::net::TcpListener, address: Arc<OnceLock<String>>) {
+    while let Ok((mut client, _)) = listener.accept().await {
+        let Some(address) = address.get().cloned() else { continue };
+        tokio::spawn(async move {
+            let mut node = tokio::net::TcpStream::connect(address).await?;
+            tokio::io::copy_bidirectional(&mut client, &mut node).await
+        });
+    }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_log::LogWriter;
-use slotdb_txn::{BatchWrites, SortBudget, State, WriteSummary, WrittenKeys};
+use slotdb_txn::{BatchWrites, SortBudget, WriteSummary, WrittenKeys};
 
 use crate::PeerLink;
 use crate::node::effects::Effects;
@@ -35,7 +35,7 @@ struct BarrierRequest {
 #[derive(Default)]
 pub(super) struct Barriers {
     requests: VecDeque<BarrierRequest>,
-    probed_at: Instant,
+    pub probed_at: Instant,
     /// Replaces a shorter `PROBE_INTERVAL` while the leader is idle.
     pub idle_probe_interval: Option<Duration>,
     /// A proof from after this time is needed besides those for the requests.
@@ -85,10 +85,11 @@ impl Barriers {
         &mut self,
         now: Instant,
         writer: &mut LogWriter,
-        state: &State,
+        replica: &crate::replica::Replica,
         effects: &mut Effects,
     ) -> Vec<(Barrier, BarrierKeys)> {
-        let Some(current_at) = writer.get_current_at() else { return Vec::new() };
+        let Some(own_current_at) = writer.get_current_at() else { return Vec::new() };
+        let (state, current_at) = (&replica.state, replica.limit_proof(Some(own_current_at)).unwrap_or_default());
         let mut own_barriers = Vec::new();
         let (mut uncommitted, mut listed_keys, mut budget) = (None, BTreeMap::new(), SortBudget::default());
         let first_uncommitted = writer.iter_uncommitted().next().map(|sealed| &sealed.batch);

@@ -82,6 +82,8 @@ pub(super) struct FoldTask {
     awaited_name: Option<InboxName>,
     pub listings: TakeoverListings,
     pub reservations: Reservations,
+    /// A mirror gets no inbox, so no insert is then reserved or confirmed.
+    pub is_mirror_awaited: bool,
     /// Otherwise no keys are reserved, and every insert waits for its verdict.
     is_fold_timely: bool,
 }
@@ -219,6 +221,11 @@ impl FoldTask {
         scheduler.finish_search(search.started_at, search.get_error().is_some());
     }
 
+    fn may_confirm(&self) -> bool {
+        use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+        !self.is_mirror_awaited || is_planted(PlantedBug::ConfirmInsertWithSynchronousMirror)
+    }
+
     fn advance_reservations(&mut self, now: Instant, epoch: ActiveEpoch, effects: &mut Effects) {
         let ActiveEpoch { claim_slot, predecessor_slot, committed_position, current_at } = epoch;
         if self.is_recovered {
@@ -227,6 +234,7 @@ impl FoldTask {
         let should_be_open = self.reservations.should_open_path(now, committed_position);
         self.reservations.path_record.run_due_work(now, (claim_slot, predecessor_slot), should_be_open, effects);
         let opened_at = self.reservations.path_record.get_opened_at();
+        let current_at = current_at.filter(|_| self.may_confirm());
         current_at.into_iter().for_each(|current_at| self.reservations.confirm_objects(current_at, opened_at));
     }
 
@@ -243,7 +251,7 @@ impl FoldTask {
             self.listings.run_due_work(now, log_time, effects);
         }
         let has_capacity = self.is_fold_timely && self.is_recovered && self.queued.len() < MAX_UNDELETED_OBJECTS;
-        self.reservations.answer_requests(now, log_time, has_capacity && is_time_recorded);
+        self.reservations.answer_requests(now, log_time, has_capacity && is_time_recorded && self.may_confirm());
         epoch.into_iter().for_each(|epoch| self.advance_reservations(now, epoch, effects));
         let committed_position = epoch.unwrap_or_default().committed_position;
         let is_committed =

@@ -132,6 +132,11 @@ impl Leader {
         self.epoch.started_at
     }
 
+    /// When it last probed its log for a successor.
+    pub fn get_probe_time(&self) -> Instant {
+        self.barriers.probed_at
+    }
+
     pub fn is_sequencing(&self) -> bool {
         self.scheduler.has_sequencer()
     }
@@ -422,11 +427,12 @@ impl Leader {
         let time = (now, self.log_time.max(clock.get_time(now)), is_time_recorded);
         self.fold.listings.predecessor_slot =
             self.get_writer().and_then(LogWriter::get_predecessor).map(|id| id.claim_slot);
+        self.fold.is_mirror_awaited = replica.is_mirror_awaited();
         self.fold.run_due_work(time, epoch, &mut self.scheduler, effects);
         self.barriers.awaited_proof_at = self.fold.reservations.get_awaited_time();
         self.update_scheduler(now, clock, timeouts, replica, effects);
         let writer = self.epoch.log.get_writer_mut();
-        let barriers = writer.map(|writer| self.barriers.run_due_work(now, writer, &replica.state, effects));
+        let barriers = writer.map(|writer| self.barriers.run_due_work(now, writer, replica, effects));
         if let Some(writer) = self.epoch.log.get_writer().filter(|writer| writer.is_active()) {
             let standby_link = self.followers.get_standby_link(now);
             self.followers.announcer.announce_batches(standby_link, writer, effects);

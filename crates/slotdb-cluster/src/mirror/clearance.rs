@@ -9,7 +9,7 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::stored::lease::RENEWAL_INTERVAL;
 use slotdb_format::time::Instant;
 
-const MAX_PROOF_GAP: Duration = RENEWAL_INTERVAL.saturating_mul(2);
+pub(crate) const MAX_PROOF_GAP: Duration = RENEWAL_INTERVAL.saturating_mul(2);
 
 #[derive(Default)]
 pub(crate) struct Clearance {
@@ -30,12 +30,12 @@ impl Clearance {
         }
     }
 
-    /// How long before `now` the chain ends.
-    pub fn get_age(&self, now: Instant) -> Option<Duration> {
-        Some(now - self.cleared_at?)
+    pub fn get_cleared_time(&self) -> Option<Instant> {
+        self.cleared_at
     }
 
     pub fn is_cleared(&self, now: Instant) -> bool {
-        self.get_age(now).is_some_and(|age| age < MAX_PROOF_GAP) || is_planted(PlantedBug::ServeBeforeWitnessRead)
+        self.cleared_at.is_some_and(|cleared_at| now - cleared_at < MAX_PROOF_GAP)
+            || is_planted(PlantedBug::ServeBeforeWitnessRead)
     }
 }

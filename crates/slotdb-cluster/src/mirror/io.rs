@@ -21,8 +21,17 @@ pub enum MirrorOutput {
         /// The end of this node's log.
         position: Position,
     },
-    /// Committed batches for the running copy task.
-    Copy(Vec<SealedBatch>),
+    /// Committed batches for the running copy task. The slot that holds them proves the mirror current at `sent_at`.
+    Copy {
+        batches: Vec<SealedBatch>,
+        sent_at: Instant,
+    },
+    /// The running copy task must prove the mirror current at `sent_at`, without a slot.
+    Probe {
+        sent_at: Instant,
+    },
+    /// The databases whose clients this node serves besides those of its own.
+    AcceptDatabases(Vec<DatabaseId>),
     StopCopy,
     /// The mirror has been promoted. Seal this database's log, and retry until that succeeds.
     SealLog(DatabaseSeal),
@@ -30,5 +39,5 @@ pub enum MirrorOutput {
 
 pub enum MirrorInput {
     Witness { mirror_id: DatabaseId, location: WitnessLocation, sent_at: Instant, reading: WitnessReading },
-    Progress(MirrorProgress),
+    Progress(Box<MirrorProgress>),
 }

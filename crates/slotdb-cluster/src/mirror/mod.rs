@@ -4,6 +4,8 @@
 //! `node/mirroring.rs` connects both to the node.
 pub(crate) mod clearance;
 pub(crate) mod follower;
+pub(crate) mod gate;
 pub(crate) mod io;
+pub(crate) mod limits;
 pub(crate) mod primary;
 pub(crate) mod waiters;

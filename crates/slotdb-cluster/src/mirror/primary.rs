@@ -1,4 +1,6 @@
 //! What a node of a primary knows of its mirror. Every node reads the witness, and the leader runs the copy.
+use std::collections::BTreeMap;
+
 use slotdb_format::ids::Position;
 use slotdb_format::log::SealedBatch;
 use slotdb_format::model::{MirrorSetting, PrimaryStatus};
@@ -10,7 +12,7 @@ use slotdb_format::wire::{MIRROR_SLOT_INTERVAL, MirrorProgress};
 use crate::node::effects::Effects;
 use crate::replica::Replica;
 use crate::wire::PeerMessage;
-use crate::{MirrorOutput, Output};
+use crate::{MirrorOutput, Output, PeerLink};
 
 /// A follower asks for the progress this many times more often while a client waits for it.
 const WAITING_REQUEST_FACTOR: u32 = 5;
@@ -26,6 +28,12 @@ pub(crate) struct MirrorLink {
     pub reported_at: Option<Instant>,
     /// While the copy task runs, the end of the batches that it has been given.
     queued_position: Option<Position>,
+    /// The latest time for which the copy task has been asked for a proof.
+    probed_at: Instant,
+    /// For each follower of a synchronous primary, the time in its latest request for the progress, and when that arrived.
+    subscribers: BTreeMap<PeerLink, (Instant, Instant)>,
+    /// The position that they have been told.
+    announced_position: Position,
     /// The log time of this node's state when it learned of the mirror.
     start_time: Timestamp,
 }
@@ -40,7 +48,20 @@ impl MirrorLink {
             progress_requested_at: Instant(0),
             reported_at: None,
             queued_position: None,
+            probed_at: Instant(0),
+            subscribers: BTreeMap::new(),
+            announced_position: Position(0),
             start_time,
+        }
+    }
+
+    /// The copy task paces its slots by the mode, so it starts again after a change of that.
+    pub fn update_setting(&mut self, setting: &MirrorSetting, effects: &mut Effects) {
+        if setting.revision != self.setting.revision {
+            if setting.is_awaited() != self.setting.is_awaited() {
+                self.stop_copy(effects);
+            }
+            self.setting = setting.clone();
         }
     }
 
@@ -105,15 +126,51 @@ impl MirrorLink {
         has_waiters: bool,
         effects: &mut Effects,
     ) -> Option<PeerMessage> {
-        let interval = MIRROR_SLOT_INTERVAL / if has_waiters { WAITING_REQUEST_FACTOR } else { 1 };
+        let interval =
+            MIRROR_SLOT_INTERVAL / if has_waiters || self.setting.is_awaited() { WAITING_REQUEST_FACTOR } else { 1 };
         effects.poll_deadline(now, self.progress_requested_at + interval).then(|| {
             self.progress_requested_at = now;
             PeerMessage::RequestMirrorProgress { requested_at: now }
         })
     }
 
+    /// A leader's answer to a request that had `requested_at` and arrived at `received_at`.
+    pub fn create_report(
+        &self,
+        (requested_at, received_at): (Instant, Instant),
+        cleared_at: Option<Instant>,
+    ) -> PeerMessage {
+        let convert_time =
+            |time: Option<Instant>| Some(requested_at - (received_at - time?)).filter(|time| *time > Instant(0));
+        let progress = MirrorProgress { current_at: convert_time(self.progress.current_at), ..self.progress.clone() };
+        PeerMessage::MirrorProgress { cleared_at: convert_time(cleared_at), progress: Box::new(progress) }
+    }
+
+    pub fn add_subscriber(&mut self, link: PeerLink, request_times: (Instant, Instant)) {
+        if self.setting.is_awaited() {
+            self.subscribers.insert(link, request_times);
+        }
+    }
+
+    /// Call it on a leader. Its followers' answers wait for each new position, so they need not ask for it.
+    pub fn announce_progress(&mut self, now: Instant, effects: &mut Effects) {
+        let position = self.get_mirrored_position();
+        if std::mem::replace(&mut self.announced_position, position) != position {
+            self.subscribers.retain(|_, (_, received_at)| now - *received_at < RENEWAL_INTERVAL);
+            self.subscribers.iter().for_each(|(link, times)| effects.send(*link, self.create_report(*times, None)));
+        }
+    }
+
+    /// Asks the copy task for a proof whenever the leader has probed its own log, last at `probed_at`.
+    pub fn follow_probe(&mut self, probed_at: Instant, effects: &mut Effects) {
+        if self.setting.is_awaited() && self.queued_position.is_some() && probed_at > self.probed_at {
+            self.probed_at = probed_at;
+            effects.push(Output::Mirror(MirrorOutput::Probe { sent_at: probed_at }));
+        }
+    }
+
     /// Call it on an active leader. `uncommitted` is empty except with a planted bug.
-    pub fn run_copy(&mut self, replica: &Replica, uncommitted: Vec<SealedBatch>, effects: &mut Effects) {
+    pub fn run_copy(&mut self, now: Instant, replica: &Replica, uncommitted: Vec<SealedBatch>, effects: &mut Effects) {
         if self.is_mirror_gone() {
             return self.stop_copy(effects);
         }
@@ -131,7 +188,7 @@ impl MirrorLink {
         let batches: Vec<_> = replica.iter_backlog(*queued_position).cloned().chain(uncommitted).collect();
         if let Some(last) = batches.last() {
             *queued_position = last.get_head().position;
-            effects.push(Output::Mirror(MirrorOutput::Copy(batches)));
+            effects.push(Output::Mirror(MirrorOutput::Copy { batches, sent_at: now }));
         }
     }
 

@@ -101,8 +101,11 @@ impl Waiter {
                 _ => "the mirror has not reached the position",
             },
             _ => {
+                // The client would wait for this position on the next primary.
+                let position =
+                    if status.is_released(head.position) { head.position } else { get_mirrored_position(status) };
                 return Some(Ok(ReadResponse {
-                    position: head.position,
+                    position,
                     time: head.time,
                     result: QueryResult::Mirror(status.clone()),
                 }));

@@ -15,6 +15,7 @@ use crate::SegmentPolicy;
 pub struct NodeConfig {
     /// Random, and new in each run of the process. Also seeds the node's backoff jitter.
     pub node_id: NodeId,
+    pub database_id: slotdb_format::ids::DatabaseId,
     /// Where other nodes connect to this one.
     pub address: String,
     /// When the process sent its first request to the store.

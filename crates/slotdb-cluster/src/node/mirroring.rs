@@ -2,9 +2,9 @@
 //!
 //! Invariant: a node of a primary sends no verdict and starts no read while it is not cleared, or once it has read that
 //! its mirror is promoted.
-use slotdb_format::ids::ConnectionId;
+use slotdb_format::ids::{ConnectionId, DatabaseId};
 use slotdb_format::log::{DatabaseSeal, EpochMode};
-use slotdb_format::model::{Consistency, MirrorStatus, Operation, Query, ReadRequest};
+use slotdb_format::model::{Consistency, MirrorMode, MirrorStatus, Operation, Query, ReadRequest};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::stored::witness::{WitnessReading, WitnessStatus};
 use slotdb_format::time::{Instant, Now};
@@ -25,18 +25,22 @@ const SERVING_MIRROR: &str = "it serves a mirror, which accepts no write and onl
 
 #[derive(Default)]
 pub(super) struct Mirroring {
-    link: Option<Box<MirrorLink>>,
+    pub link: Option<Box<MirrorLink>>,
     pub follower: Option<MirrorFollower>,
     clearance: Clearance,
     is_awaiting_witness: bool,
     /// Set once the witness has shown a promotion.
     pub seal: Option<DatabaseSeal>,
     waiters: Waiters,
+    pub synchronous: super::synchronous::Synchronous,
+    /// As in the last [`MirrorOutput::AcceptDatabases`].
+    accepted_ids: Vec<DatabaseId>,
 }
 
 impl Mirroring {
     pub fn get_refusal(&self) -> Option<Refusal> {
-        self.is_awaiting_witness.then(|| Refusal::Unavailable(AWAITING_WITNESS.to_owned()))
+        let refusal = self.is_awaiting_witness.then(|| Refusal::Unavailable(AWAITING_WITNESS.to_owned()));
+        refusal.or_else(|| self.synchronous.get_refusal())
     }
 
     pub fn is_withholding(&self) -> bool {
@@ -72,7 +76,16 @@ impl Node {
             tracing::info!(position = cursor.head.position.0, "the mirror has been promoted");
             self.role = Role::Follower(Box::new(Follower::new(now, &self.config)));
         }
-        let setting = self.replica.state.get_catalog().get_mirror().filter(|_| !is_mirror);
+        let (catalog, database_id) = (self.replica.state.get_catalog(), self.config.database_id);
+        let setting = catalog.find_mirror(database_id);
+        // A synchronous mirror keeps the setting in its promotion, and no other does.
+        let own_setting = catalog.get_mirror().filter(|own| setting.is_none() && own.mode == MirrorMode::Sync);
+        let predecessor_ids = catalog.get_predecessor_ids().iter().filter(|_| !is_mirror || own_setting.is_some());
+        let accepted_ids = predecessor_ids.copied().chain(own_setting.map(|own| own.primary_id));
+        if !accepted_ids.clone().eq(mirroring.accepted_ids.iter().copied()) {
+            mirroring.accepted_ids = accepted_ids.collect();
+            self.effects.push(Output::Mirror(MirrorOutput::AcceptDatabases(mirroring.accepted_ids.clone())));
+        }
         let is_replaced =
             |link: &mut Box<MirrorLink>| setting.is_none_or(|setting| setting.mirror_id != link.setting.mirror_id);
         if let Some(mut link) = mirroring.link.take_if(is_replaced) {
@@ -80,14 +93,15 @@ impl Node {
         }
         let current_at = self.replica.get_staleness(now).map(|staleness| now - staleness);
         let Some(setting) = setting else {
-            self.replica.pinned_position = None;
+            self.replica.mirror.pinned_position = None;
             current_at.into_iter().for_each(|current_at| mirroring.clearance.record_clearance(current_at));
             mirroring.is_awaiting_witness = false;
             return;
         };
         let link = mirroring.link.get_or_insert_with(|| Box::new(MirrorLink::new(setting.clone(), cursor.head.time)));
-        link.setting.max_lag_ms = setting.max_lag_ms;
-        self.replica.pinned_position =
+        link.update_setting(setting, &mut self.effects);
+        self.replica.mirror.current_at = link.progress.current_at;
+        self.replica.mirror.pinned_position =
             Some(link.get_mirrored_position()).filter(|_| !is_planted(PlantedBug::HistoryExpiresBeforeMirror));
         current_at.into_iter().for_each(|current_at| mirroring.clearance.record_proof(current_at));
         let was_awaiting = std::mem::replace(&mut mirroring.is_awaiting_witness, !mirroring.clearance.is_cleared(now));
@@ -108,7 +122,8 @@ impl Node {
                 Role::Leader(leader) if leader.is_active() => {
                     let uncommitted = leader.get_writer().filter(|_| is_planted(PlantedBug::MirrorCopiesUncommitted));
                     let uncommitted = uncommitted.into_iter().flat_map(|writer| writer.iter_uncommitted().cloned());
-                    link.run_copy(&self.replica, uncommitted.collect(), effects);
+                    link.run_copy(now, &self.replica, uncommitted.collect(), effects);
+                    link.announce_progress(now, effects);
                     let pending_times = self.replica.get_cursor().head.time.add_offset_ms(1)..=self.clock.get_time(now);
                     if let Some(min_time) = link.progress.next_due_at.filter(|due_at| pending_times.contains(due_at)) {
                         leader.handle_request(now, None, PeerMessage::AdvanceLog { min_time });
@@ -151,7 +166,7 @@ impl Node {
         let mirroring = &mut self.mirroring;
         match input {
             Input::Mirror(input) => match (&**input, &mut mirroring.link) {
-                (MirrorInput::Progress(progress), Some(link)) => link.record_progress(progress.clone()),
+                (MirrorInput::Progress(progress), Some(link)) => link.record_progress(*progress.clone()),
                 (MirrorInput::Witness { mirror_id, location, sent_at, reading }, Some(link))
                     if *mirror_id == link.setting.mirror_id =>
                 {
@@ -168,16 +183,10 @@ impl Node {
                 _ => {}
             },
             &Input::Peer { link, message: PeerMessage::RequestMirrorProgress { requested_at } } => {
-                if let (Role::Leader(_), Some(mirror)) = (&self.role, &mirroring.link) {
-                    let cleared_at = mirroring
-                        .clearance
-                        .get_age(instant)
-                        .map(|age| requested_at - age)
-                        .filter(|time| *time > Instant(0));
-                    self.effects.send(
-                        link,
-                        PeerMessage::MirrorProgress { cleared_at, progress: Box::new(mirror.progress.clone()) },
-                    );
+                if let (Role::Leader(_), Some(mirror)) = (&self.role, &mut mirroring.link) {
+                    let times = (requested_at, instant);
+                    self.effects.send(link, mirror.create_report(times, mirroring.clearance.get_cleared_time()));
+                    mirror.add_subscriber(link, times);
                 }
             }
             Input::Peer { message: PeerMessage::MirrorProgress { cleared_at, progress }, .. } => {
@@ -235,9 +244,9 @@ impl Node {
         Some(Refusal::Unavailable(cause))
     }
 
-    /// Whether `input` is served although the node waits for the witness.
+    /// Whether `input` is served although the node waits for the witness or for its synchronous mirror.
     pub(super) fn is_exempt_from_witness(&self, input: &Input) -> bool {
-        self.mirroring.is_awaiting_witness && self.get_seal().is_none() && is_mirror_change(input)
+        self.mirroring.get_refusal().is_some() && self.get_seal().is_none() && is_mirror_change(input)
     }
 
     /// A pending write may be in the mirror, so its connection is closed and the write is not refused.

@@ -12,6 +12,7 @@ pub(crate) mod own_access;
 pub(crate) mod refusals;
 pub(crate) mod seal_wait;
 pub(crate) mod status;
+mod synchronous;
 mod versions;
 
 use std::sync::Arc;
@@ -110,6 +111,7 @@ impl Node {
             effects: Effects::default(),
             config,
         };
+        node.replica.mirror.database_id = node.config.database_id;
         node.update_older_format();
         node.update_mirroring(now.instant);
         node
@@ -149,6 +151,7 @@ impl Node {
         if let Err(error) = self.run_due_work(now) {
             self.stop(Err(error));
         }
+        self.run_synchronous_work(now.instant);
         self.due_at = self.effects.deadline.max(now.instant);
         self.effects.deadline
     }
@@ -159,12 +162,16 @@ impl Node {
             && self.older_format.is_none()
             && !self.mirroring.is_withholding()
             && self.mirroring.follower.is_none();
-        ReadView::new(&self.replica.state, self.replica.get_fresh_until(), &self.clock).filter(|_| is_serving)
+        self.get_released_view().filter(|_| is_serving)
+    }
+
+    fn create_read_view(&self) -> Option<ReadView> {
+        ReadView::new(&self.replica.state, self.replica.get_fresh_until(), &self.clock)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
         loop {
-            let output = self.effects.outputs.pop_front()?;
+            let output = self.poll_released_output()?;
             match &output {
                 Output::Store { operation_id, request } => {
                     self.effects.store_latency.record_request(self.ran_at, *operation_id, request)
@@ -354,7 +361,7 @@ impl Node {
         let is_log_unread =
             self.replica.get_cursor().get_claim_format_version().is_none() && self.replica.get_staleness(now).is_none();
         LeaderView {
-            is_partitioned: view.is_partitioned || self.older_format.is_some(),
+            is_partitioned: view.is_partitioned || self.older_format.is_some() || self.lacks_mirror_reports(now),
             detection_delay: self.timeouts.get_detection_delay(),
             is_access_impaired: self.own_access.is_impaired && !is_planted(PlantedBug::KeepClientsWithoutStore),
             is_shedding: self.own_access.is_degraded() || self.is_drained,
@@ -370,7 +377,10 @@ impl Node {
             match &event {
                 ReaderEvent::Current { started_at } => {
                     self.replica.mark_current(*started_at);
-                    self.reads.handle_current(*started_at);
+                    self.replica
+                        .limit_proof(Some(*started_at))
+                        .into_iter()
+                        .for_each(|time| self.reads.handle_current(time));
                 }
                 ReaderEvent::BelowFloor => self.effects.push(Output::ReloadCheckpoint),
                 ReaderEvent::SlotFound(slot) if **slot == Slot::Fence => self.seal_wait.record_fence(now),

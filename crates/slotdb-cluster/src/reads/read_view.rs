@@ -9,9 +9,10 @@ use slotdb_txn::{Catalog, Snapshot, State};
 use crate::clock::LogClock;
 
 /// A snapshot that `local` reads may use until `fresh_until`, however far the node has moved on.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct ReadView {
     pub(crate) snapshot: Snapshot,
+    pub(crate) checkpoint_position: slotdb_format::ids::Position,
     catalog: Arc<Catalog>,
     fresh_until: Instant,
     /// The node's estimate of log time at `fresh_until`.
@@ -30,7 +31,12 @@ impl ReadView {
     pub(crate) fn new(state: &State, fresh_until: Option<Instant>, clock: &LogClock) -> Option<Self> {
         let fresh_until = fresh_until.filter(|_| !clock.is_provisional())?;
         let (snapshot, catalog) = (state.get_snapshot(), state.get_catalog().clone());
-        Some(Self { fresh_until, snapshot, catalog, log_time: clock.get_time(fresh_until) })
+        let checkpoint_position = state.get_checkpoint().cursor.head.position;
+        Some(Self { fresh_until, snapshot, checkpoint_position, catalog, log_time: clock.get_time(fresh_until) })
+    }
+
+    pub fn get_position(&self) -> slotdb_format::ids::Position {
+        self.snapshot.get_position()
     }
 
     pub fn get_catalog(&self) -> &Arc<Catalog> {

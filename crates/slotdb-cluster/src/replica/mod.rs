@@ -65,8 +65,7 @@ pub(super) struct Replica {
     pub log_time: Timestamp,
     /// A leader has sent a heartbeat to this process, so the cluster has release 0.4.0 or later.
     pub has_heard_leader: bool,
-    /// As in [`Output::WriteCheckpoint`].
-    pub pinned_position: Option<Position>,
+    pub mirror: crate::mirror::limits::MirrorLimits,
     /// The last step did not drain the tail.
     is_replaying: bool,
     tuning: NodeTuning,
@@ -105,7 +104,7 @@ impl Replica {
             is_suspended: false,
             log_time: Timestamp(0),
             has_heard_leader: false,
-            pinned_position: None,
+            mirror: Default::default(),
             is_replaying: false,
             tuning,
             backlog: BatchQueue::default(),
@@ -255,7 +254,7 @@ impl Replica {
 
     /// Local reads may use the state until then.
     pub fn get_fresh_until(&self) -> Option<Instant> {
-        Some(self.current_at? + self.tuning.max_staleness)
+        Some(self.limit_proof(self.current_at)? + self.tuning.max_staleness)
     }
 
     /// A layer that was sealed after its checkpoint arrived is released only by the next one, which needs a write.
@@ -395,7 +394,7 @@ impl Replica {
         let Some(end_position) = layers.last().map(|layer| layer.get_cursor().head.position) else { return };
         if end_position > self.requested_position || is_repeat {
             (self.checkpoint_requested_at, self.requested_position) = (now, end_position);
-            effects.push(Output::WriteCheckpoint { layers, pinned_position: self.pinned_position });
+            effects.push(Output::WriteCheckpoint { layers, pinned_position: self.mirror.pinned_position });
         }
     }
 }

@@ -90,6 +90,7 @@ impl Script {
     pub fn with_startup(tuning: NodeTuning, startup_ms: u64) -> Self {
         let now = Now { instant: Instant(START_MS * 1000), wall_clock: Timestamp(START_MS) };
         let config = NodeConfig {
+            database_id: slotdb_format::ids::DatabaseId(1),
             node_id: NodeId(1),
             address: OWN_ADDRESS.to_owned(),
             started_at: now.instant - Duration::from_millis(startup_ms),

@@ -107,7 +107,10 @@ impl WatchHub {
         }
         // A client that has sent a watch and then such a read finds the watch open, unless it is far behind.
         for (read, result) in progress_reads {
-            delivery.respond(&read, Ok(ReadResponse { position: end.0, time: end.1, result }));
+            match is_reset {
+                true => delivery.sink.retry_read(Box::new(read)),
+                false => delivery.respond(&read, Ok(ReadResponse { position: end.0, time: end.1, result })),
+            }
         }
         if self.catching_up.count_watches() == 0 {
             self.catching_up = std::mem::take(&mut self.waiting);

@@ -81,6 +81,11 @@ impl WatchUpdate {
         !self.requests.opened.is_empty() || !self.requests.progress_reads.is_empty()
     }
 
+    /// Makes the hub give up every watch and read, so that it sends nothing from this update.
+    pub(crate) fn reset_watches(&mut self) {
+        self.requests.is_reset = true;
+    }
+
     /// Adds the update that follows this one.
     pub fn merge_update(&mut self, mut later: Self) {
         if later.get_start() > self.snapshot.get_position() || later.get_start() < self.get_start() {

@@ -11,7 +11,8 @@ pub enum EpochMode {
     Async,
     /// The log of a mirror. Its batches have committed in the primary.
     Copy,
-    /// Ends a mirror's log at the fork. It has no batch and no successor. A checkpoint continues it as `Async`.
+    /// Ends a mirror's log at the fork. It has no batch. Its promoter continues the log as `Async`: by a claim if
+    /// the mirror was synchronous, and otherwise by a checkpoint.
     Promoting,
 }
 
@@ -28,6 +29,7 @@ impl EpochRole {
         match (self.mode, mode) {
             (EpochMode::Async, EpochMode::Async) | (EpochMode::Copy, EpochMode::Copy) => Some(self),
             (EpochMode::Copy, EpochMode::Promoting) => Some(Self { view: self.view + 1, mode }),
+            (EpochMode::Promoting, EpochMode::Async) => Some(Self { mode, ..self }),
             (_, EpochMode::Copy) if is_planted(PlantedBug::MirrorCopyIgnoresView) => Some(Self { mode, ..self }),
             _ => None,
         }

@@ -21,6 +21,23 @@ pub struct MirrorSetting {
     pub max_lag_ms: Option<u64>,
     /// A prefix in a third bucket with a second witness. A promotion must raise both, so a node needs only one.
     pub witness_url: Option<String>,
+    pub primary_id: DatabaseId,
+    pub mode: MirrorMode,
+    /// 0 for a new mirror. A change is valid only if it adds 1, so it follows the setting that its sender has read.
+    pub revision: u64,
+}
+
+/// A change passes `Transition`, and leaves that only once the mirror has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MirrorMode {
+    /// Nothing waits for the mirror.
+    #[default]
+    Async,
+    /// Answers wait for the mirror, but a promotion cannot rely on that.
+    Transition,
+    /// Answers wait for the mirror, so a promotion loses nothing that a client has seen.
+    Sync,
 }
 
 /// What one node knows of the mirror.
@@ -57,7 +74,29 @@ pub struct PrimaryStatus {
     pub is_awaiting_witness: bool,
 }
 
+impl MirrorStatus {
+    /// Whether a client may see the entries up to `position`.
+    pub fn is_released(&self, position: Position) -> bool {
+        !matches!(self, Self::Primary(status) if status.setting.is_awaited() && position > status.mirrored_position)
+    }
+}
+
 impl MirrorSetting {
+    /// A setting for a new mirror.
+    pub fn new(primary_id: DatabaseId, url: String, mirror_id: DatabaseId) -> Self {
+        Self { url, mirror_id, max_lag_ms: None, witness_url: None, primary_id, mode: MirrorMode::Async, revision: 0 }
+    }
+
+    /// The next setting, before its changes.
+    pub fn to_next_revision(&self) -> Self {
+        Self { revision: self.revision + 1, ..self.clone() }
+    }
+
+    /// Whether the primary's answers wait for the mirror.
+    pub fn is_awaited(&self) -> bool {
+        self.mode != MirrorMode::Async
+    }
+
     pub fn validate(&self) -> Result<(), InvalidInput> {
         for (name, url) in [("mirror", Some(&self.url)), ("witness", self.witness_url.as_ref())] {
             if let Some(byte_count) = url.map(String::len).filter(|count| !(1..=MAX_URL_BYTES).contains(count)) {

@@ -30,7 +30,7 @@ pub use insert::Insert;
 pub use intent::{Intent, Operation, Route, Submission, TableOptions};
 pub use key::split_parts;
 pub use key::{Key, KeyPart, KeyPartRef, KeyRange};
-pub use mirror::{MirrorSetting, MirrorStatus, PrimaryStatus};
+pub use mirror::{MirrorMode, MirrorSetting, MirrorStatus, PrimaryStatus};
 pub use query::{
     Change, ChangeKind, ChangeSet, Conflict, Consistency, IndexBuildInfo, IndexInfo, Query, QueryResult, ReadRequest,
     ReadResponse, ReadTimeouts, TableInfo, WrittenHead,

@@ -2,13 +2,13 @@
 //! have another.
 //!
 //! Invariants:
-//! - It changes only from `Attached`, by `If-Match`.
+//! - Its status changes only from `Attached`, by `If-Match`.
 //! - The witness of a third bucket changes first. The mirror's follows it only to `Promoted`.
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, MAX_FORMAT_VERSION, ObjectKind, decode_object, encode_object_of_version};
-use crate::ids::DatabaseId;
+use crate::ids::{DatabaseId, Position};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
@@ -17,6 +17,8 @@ pub struct Witness {
     pub status: WitnessStatus,
     /// The prefix of the witness in a third bucket.
     pub third_url: Option<String>,
+    /// The fork of a promotion without loss. The mirror's witness gets it before the log continues.
+    pub lossless_fork: Option<Position>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +46,10 @@ pub enum WitnessReading {
 }
 
 impl Witness {
+    pub fn new(primary_id: DatabaseId, mirror_id: DatabaseId, third_url: Option<String>) -> Self {
+        Self { primary_id, mirror_id, status: WitnessStatus::Attached, third_url, lossless_fork: None }
+    }
+
     pub fn encode(&self) -> Bytes {
         encode_object_of_version(ObjectKind::Witness, MAX_FORMAT_VERSION, self)
     }

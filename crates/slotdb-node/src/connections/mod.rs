@@ -178,7 +178,7 @@ async fn run_handshake(
             context.statistics.outcomes.record_refused_connection();
         })
     };
-    let admission = connection.receive_hello(identity.database_id, admit_hello).await?;
+    let admission = connection.receive_hello_as(|hello| identity.select_id(hello), admit_hello).await?;
     Ok((connection, admission))
 }
 

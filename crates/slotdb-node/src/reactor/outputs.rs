@@ -36,11 +36,11 @@ impl Outputs {
         Self {
             responses: ResponseBatcher::start(&context),
             segments: Segments::new(context.clone(), checkpoints.service.get_segment_fetcher()),
+            mirror: crate::mirror::MirrorTasks::new(checkpoints.service.get_segment_fetcher()),
             context,
             checkpoints,
             links: HashMap::default(),
             scheduler: None,
-            mirror: Default::default(),
             watches: WatchThread::default(),
         }
     }

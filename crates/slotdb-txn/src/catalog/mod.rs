@@ -6,7 +6,7 @@
 mod erasure;
 pub(crate) mod index;
 pub(crate) mod index_options;
-mod mirror;
+pub(crate) mod mirror;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -242,7 +242,9 @@ impl Catalog {
                 self.extension.cluster_version = decode_stored_value(value);
             }
             (CATALOG, CLOCK_LOG_KEY, Some(value)) => self.extension.clock_log = decode_stored_value(value),
-            (CATALOG, mirror::MIRROR_KEY, Some(value)) => self.extension.mirror.setting = decode_stored_value(value),
+            (CATALOG, mirror::MIRROR_KEY, Some(value)) => {
+                self.extension.mirror.replace_setting(decode_stored_value(value))
+            }
             (CATALOG, INDEX_OPTIONS_KEY, Some(value)) => {
                 let (keyspace, options) = decode_stored_value(value);
                 Arc::make_mut(&mut self.extension.index_options).insert(keyspace, options);

@@ -1,6 +1,6 @@
 //! The state of a mirror.
 use serde::Serialize;
-use slotdb_format::model::{MirrorStatus, PrimaryStatus};
+use slotdb_format::model::{MirrorMode, MirrorStatus, PrimaryStatus};
 
 use crate::{Position, Timestamp};
 
@@ -12,6 +12,7 @@ pub enum JsonMirrorStatus {
         url: String,
         mirror_id: String,
         witness_url: Option<String>,
+        mode: MirrorMode,
         max_lag_ms: Option<u64>,
         mirrored_position: Position,
         lag_ms: u64,
@@ -46,6 +47,7 @@ impl From<MirrorStatus> for JsonMirrorStatus {
                     url,
                     mirror_id,
                     witness_url: setting.witness_url,
+                    mode: setting.mode,
                     max_lag_ms,
                     mirrored_position,
                     lag_ms,

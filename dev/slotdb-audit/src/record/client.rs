@@ -27,6 +27,8 @@ pub struct Recorder {
     tag_count: AtomicI64,
     /// The token and the certificate authority of every client.
     pub connect_options: ConnectOptions,
+    /// While set, new clients name this database, and so follow it to its synchronous mirror.
+    pub pinned_id: Mutex<Option<slotdb::DatabaseId>>,
     /// Intents that some client should resolve while the load runs.
     pub resolve_queue: Mutex<Vec<IntentId>>,
 }
@@ -40,6 +42,7 @@ impl Recorder {
             client_count: AtomicUsize::new(0),
             tag_count: AtomicI64::new(0),
             connect_options,
+            pinned_id: Mutex::default(),
             resolve_queue: Mutex::default(),
         }
     }
@@ -143,6 +146,7 @@ impl Client {
         addresses: Vec<String>,
         options: ConnectOptions,
     ) -> slotdb::Result<Self> {
+        let options = ConnectOptions { database_id: *recorder.pinned_id.lock(), ..options };
         Ok(Self::new(recorder, Database::connect_lazily(addresses, options)?))
     }
 

@@ -26,6 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Cluster {
     pub emulator: Emulator,
+    /// That of the database which the nodes serve. A promotion without loss changes it.
+    pub live_prefix: Mutex<&'static str>,
     options: RecordOptions,
     directory: PathBuf,
     recorder: Arc<Recorder>,
@@ -79,6 +81,7 @@ impl Cluster {
         };
         let cluster = Self {
             emulator: Emulator::start(config)?,
+            live_prefix: Mutex::new(LIVE_PREFIX),
             options: options.clone(),
             directory: directory.to_owned(),
             recorder,
@@ -95,6 +98,10 @@ impl Cluster {
     pub fn get_zonal_options(&self) -> Option<ZonalOptions> {
         let options = ZonalOptions::new(ZONAL_BUCKETS.map(|bucket| format!("s3://{bucket}")));
         self.options.storage_profile.has_zonal_buckets().then_some(options)
+    }
+
+    pub fn get_live_prefix(&self) -> &'static str {
+        *self.live_prefix.lock()
     }
 
     pub fn get_node_count(&self) -> usize {
@@ -177,7 +184,7 @@ impl Cluster {
         for (index, node) in self.nodes.iter().enumerate() {
             if !node.lock().process.as_mut().is_some_and(|process| matches!(process.get_exit_status(), Ok(None))) {
                 self.kill_node(index);
-                self.start_node(index, LIVE_PREFIX)?;
+                self.start_node(index, self.get_live_prefix())?;
             }
         }
         Ok(())
@@ -287,7 +294,7 @@ impl Cluster {
             command.args(["--zonal-buckets", &urls.join(",")]);
         }
         let retention_ms =
-            if prefix == LIVE_PREFIX { self.options.history_retention_ms } else { RESTORED_RETENTION_MS };
+            if prefix == self.get_live_prefix() { self.options.history_retention_ms } else { RESTORED_RETENTION_MS };
         command.args(["--clock-offset-ms", &node.clock_offset_ms.to_string()]);
         command.args(["--history-retention-ms", &retention_ms.to_string()]);
         command.args(["--layer-age-ms", &self.options.layer_age_ms.to_string()]);

@@ -1,4 +1,5 @@
-//! A mirror with its own nodes, readers and faults. The run ends with the loss of the primary's nodes and a promotion.
+//! A mirror with its own nodes, readers and faults. An asynchronous one is promoted after the loss of the primary's nodes.
+//! A synchronous one is promoted under load and the clients follow it, so every other promise must hold across both logs.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,16 +11,16 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde::Deserialize;
 use slotdb::{Consistency, KeyRange, Position};
-use slotdb_emulator::{Fault, FaultKind};
-use slotdb_testkit::{ServerProcess, Signal, create_node_command};
+use slotdb_emulator::{Fault, FaultId, FaultKind};
+use slotdb_testkit::{ServerProcess, Signal, create_command, create_node_command};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::client::{Client, Recorder, ScanOptions};
 use super::cluster::{Cluster, LIVE_PREFIX, format_bucket_url, get_host};
-use super::{HEALTHY_TIMEOUT, RecordOptions, workload};
-use crate::history::{Filter, Promotion, Read};
+use super::{HEALTHY_TIMEOUT, RecordOptions, TASKS_PER_CLIENT, workload};
+use crate::history::{FaultWindow, Filter, Promotion, Read};
 use crate::schema::{RECEIPTS, TABLES};
 
 const MIRROR_PREFIX: &str = "mirror";
@@ -31,6 +32,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum MirrorMode {
     Async,
+    Sync,
 }
 
 pub struct Mirror {
@@ -68,6 +70,18 @@ impl Mirror {
         let (url, witness_url) = (format_bucket_url(MIRROR_PREFIX), format_bucket_url(WITNESS_PREFIX));
         let arguments = [&url, "--witness", &witness_url, "--nodes", &cluster.get_addresses().join(",")];
         cluster.run_subcommand("mirror add", LIVE_PREFIX, &arguments).await?;
+        if options.mirror == Some(MirrorMode::Sync) {
+            let has_other_readers = options.purge || options.backups > 0 || options.retains_whole_history();
+            anyhow::ensure!(!has_other_readers, "--mirror sync excludes --purge, --backups and a long retention");
+            let client = Client::connect(recorder, cluster.get_addresses(), HEALTHY_TIMEOUT)?;
+            *recorder.pinned_id.lock() = Some(client.database.get_status().await?.database_id.parse()?);
+            let mut command = tokio::process::Command::from(create_command(&options.binary));
+            let output = command
+                .args(["mirror", "set", "--mode", "sync", "--nodes", &cluster.get_addresses().join(",")])
+                .output()
+                .await?;
+            anyhow::ensure!(output.status.success(), "mirror set failed: {}", String::from_utf8_lossy(&output.stderr));
+        }
         let mirror = Self {
             cluster: cluster.clone(),
             recorder: recorder.clone(),
@@ -106,6 +120,46 @@ impl Mirror {
         }
     }
 
+    fn is_synchronous(&self) -> bool {
+        self.options.mirror == Some(MirrorMode::Sync)
+    }
+
+    /// Promotes a synchronous mirror after `delay`. The old primary reaches no witness meanwhile, so only the mirror's log
+    /// stops it. Its nodes then restart on the mirror, at their addresses.
+    pub async fn switch_over(&self, delay: Duration) -> anyhow::Result<()> {
+        if !self.is_synchronous() {
+            return Ok(());
+        }
+        sleep(delay).await;
+        let (cluster, start_us, deadline) =
+            (&self.cluster, self.recorder.get_time_us(), Instant::now() + HEALTHY_TIMEOUT);
+        let fault_ids = self.add_faults(Fault::new(FaultKind::Refuse).with_key_substring("/witness"))?;
+        // An attempt may fail during a storage fault.
+        while let Err(error) = cluster.run_subcommand("promote", MIRROR_PREFIX, &[]).await {
+            if Instant::now() >= deadline {
+                return Err(error);
+            }
+        }
+        sleep(SHORT_TIMEOUT).await;
+        self.remove_faults(fault_ids);
+        *cluster.live_prefix.lock() = MIRROR_PREFIX;
+        for index in 0..cluster.get_node_count() {
+            // Another fault may have terminated it.
+            cluster.stop_process(index, true);
+        }
+        cluster.start_missing_nodes()?;
+        self.recorder.increment_count("switch_overs");
+        self.recorder.add_fault(FaultWindow {
+            description: "switch-over".to_owned(),
+            affects_storage: true,
+            limits_cpu: false,
+            impaired_nodes: (0..cluster.get_node_count()).collect(),
+            start_us,
+            end_us: self.recorder.get_time_us(),
+        });
+        Ok(())
+    }
+
     fn get_addresses(&self) -> Vec<String> {
         self.nodes.lock().iter().map(|(address, _)| address.clone()).collect()
     }
@@ -124,6 +178,15 @@ impl Mirror {
             tasks.spawn(workload::run_reader(client.clone(), Consistency::Stale, rng, stop.clone()));
             tasks.spawn(client.clone().run_watch(table, stop.clone()));
             clients.push(client);
+        }
+        if self.is_synchronous() {
+            // They write from the promotion on, while the old primary still has its clients.
+            let client = Client::connect(&self.recorder, self.get_addresses(), SHORT_TIMEOUT)?;
+            for _ in 0..TASKS_PER_CLIENT {
+                tasks.spawn(workload::run_writer(client.clone(), StdRng::from_rng(&mut seeds), stop.clone()));
+            }
+            clients.push(client);
+            return Ok(clients);
         }
         for address in self.cluster.get_addresses() {
             let client = Client::connect(&self.recorder, vec![address], SHORT_TIMEOUT)?;
@@ -173,12 +236,10 @@ impl Mirror {
                     self.nodes.lock().insert(index, node);
                 }
                 kind => {
-                    let faults = self.create_outage(if kind == 2 { FaultKind::Refuse } else { FaultKind::Hang });
-                    let fault_ids: Vec<_> =
-                        faults.map(|fault| self.cluster.emulator.add_fault(fault)).collect::<Result<_, _>>()?;
+                    let fault_ids =
+                        self.add_faults(create_outage(if kind == 2 { FaultKind::Refuse } else { FaultKind::Hang }))?;
                     sleep(duration).await;
-                    // The end of the primary's faults may have removed them.
-                    fault_ids.into_iter().for_each(|id| _ = self.cluster.emulator.remove_fault(id));
+                    self.remove_faults(fault_ids);
                 }
             }
             self.recorder.increment_count("mirror_faults");
@@ -196,23 +257,40 @@ impl Mirror {
         address
     }
 
-    /// Keeps the primary's nodes from the mirror's prefix.
-    fn create_outage(&self, kind: FaultKind) -> impl Iterator<Item = Fault> + use<> {
-        let fault = Fault::new(kind).with_key_substring(format!("{MIRROR_PREFIX}/"));
-        (0..self.cluster.get_node_count())
-            .map(move |index| fault.clone().with_client(Cluster::get_access_key_id(index)))
+    /// Adds `fault` for each node of the primary.
+    fn add_faults(&self, fault: Fault) -> anyhow::Result<Vec<FaultId>> {
+        let faults = (0..self.cluster.get_node_count())
+            .map(|index| fault.clone().with_client(Cluster::get_access_key_id(index)));
+        Ok(faults.map(|fault| self.cluster.emulator.add_fault(fault)).collect::<Result<_, _>>()?)
     }
 
-    /// Call it once the primary's nodes are killed. The mirror then stays as it is while they decide the unknown outcomes.
-    pub fn disconnect_primary(&self) -> anyhow::Result<()> {
-        Ok(self
-            .create_outage(FaultKind::Refuse)
-            .try_for_each(|fault| self.cluster.emulator.add_fault(fault).map(drop))?)
+    /// The end of the primary's faults may have removed them.
+    fn remove_faults(&self, fault_ids: Vec<FaultId>) {
+        fault_ids.into_iter().for_each(|id| _ = self.cluster.emulator.remove_fault(id));
+    }
+
+    /// Call it once the faults have ended. The later checks know only the cluster's own nodes.
+    pub fn stop_promoted_nodes(&self) {
+        if self.is_synchronous() {
+            (0..NODE_COUNT).for_each(|_| _ = self.stop_node(0));
+        }
+    }
+
+    /// Call it once the primary's nodes are killed. An asynchronous mirror then stays as it is while they decide the
+    /// unknown outcomes.
+    pub fn end_load(&self) -> anyhow::Result<()> {
+        if self.is_synchronous() {
+            return Ok(());
+        }
+        self.add_faults(create_outage(FaultKind::Refuse)).map(drop)
     }
 
     /// Promotes the mirror, reads its tables, and restarts the old primary. Expects that no node of that runs.
     pub async fn record_promotion(&self) -> anyhow::Result<()> {
         let (cluster, recorder) = (&self.cluster, &self.recorder);
+        if self.is_synchronous() {
+            return Ok(());
+        }
         let output = cluster.run_subcommand("promote", MIRROR_PREFIX, &["--accept-loss"]).await?;
         let Fork { fork_position, start_position } = serde_json::from_slice(&output)?;
         let client = Client::connect(recorder, self.get_addresses(), HEALTHY_TIMEOUT)?;
@@ -245,4 +323,8 @@ impl Mirror {
         (0..NODE_COUNT).for_each(|_| _ = self.stop_node(0));
         Ok(())
     }
+}
+
+fn create_outage(kind: FaultKind) -> Fault {
+    Fault::new(kind).with_key_substring(format!("{MIRROR_PREFIX}/"))
 }

@@ -27,6 +27,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use slotdb::model::Operation;
@@ -98,7 +100,7 @@ pub struct RecordOptions {
     /// Purge the history halfway through the run, and search the buckets and caches once that has finished.
     #[arg(long)]
     pub purge: bool,
-    /// Add a mirror with its own nodes, readers and faults, and promote it at the end.
+    /// Add a mirror with its own nodes, readers and faults, and promote it: at the end, or halfway if it is synchronous.
     #[arg(long, conflicts_with_all = ["tls", "embedded"])]
     pub mirror: Option<MirrorMode>,
     /// Retire all writer ids every few seconds. Needs a retention of 10 times the duration.
@@ -130,9 +132,9 @@ pub fn record_history(options: &RecordOptions, output_directory: &Path) -> anyho
         let cluster = Arc::new(Cluster::start(options, output_directory, recorder.clone()).await?);
         create_schema(&Client::connect(&recorder, cluster.get_addresses(), HEALTHY_TIMEOUT)?).await?;
         let mirror = options.mirror.map(|_| Mirror::start(options, &cluster, &recorder, output_directory));
-        let mirror = futures::future::OptionFuture::from(mirror).await.transpose()?;
+        let mirror = OptionFuture::from(mirror).await.transpose()?;
         let backups = run_load(options, &cluster, mirror.as_ref(), &recorder, output_directory).await?;
-        mirror.iter().try_for_each(|mirror| mirror.disconnect_primary())?;
+        mirror.iter().try_for_each(|mirror| mirror.end_load())?;
         if let Err(error) = read_final_state(options, &cluster, &recorder).await {
             recorder.add_failure(format!("{error:#}"));
         }
@@ -331,7 +333,9 @@ async fn run_load(
         options.retains_whole_history(),
     ));
     let workers = external::start_workers(&options.worker_command, &addresses, output_directory)?;
-    faults::inject_faults(cluster, recorder, &options.faults, duration, fault_rng).await?;
+    let switch_over = OptionFuture::from(mirror.map(|mirror| mirror.switch_over(duration / 2))).map(Option::transpose);
+    tokio::try_join!(faults::inject_faults(cluster, recorder, &options.faults, duration, fault_rng), switch_over)?;
+    mirror.iter().for_each(|mirror| mirror.stop_promoted_nodes());
     stop_retiring.cancel();
     external::collect_workers(workers, recorder).await?;
     burst.await??;
@@ -380,7 +384,7 @@ async fn decide_probe(client: &Client, key: &str) -> slotdb::Result<()> {
 }
 
 async fn read_final_state(options: &RecordOptions, cluster: &Cluster, recorder: &Arc<Recorder>) -> anyhow::Result<()> {
-    let address = cluster.start_empty_node(LIVE_PREFIX).await?;
+    let address = cluster.start_empty_node(cluster.get_live_prefix()).await?;
     let client = Client::connect(recorder, vec![address.clone()], HEALTHY_TIMEOUT)?;
     let writes = recorder.clone_writes();
     let unknown_writes = writes.iter().filter(|write| write.result == WriteResult::Unknown);
@@ -402,7 +406,7 @@ async fn read_final_state(options: &RecordOptions, cluster: &Cluster, recorder: 
         client.submit(write.operation.clone()).await
     });
     futures::future::join_all(repeats).await;
-    cluster.wait_until_inbox_is_empty(LIVE_PREFIX).await?;
+    cluster.wait_until_inbox_is_empty(cluster.get_live_prefix()).await?;
     if options.retire_writers {
         retirement::resolve_from_log(cluster, &client).await?;
     }

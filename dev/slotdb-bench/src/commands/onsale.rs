@@ -158,7 +158,7 @@ async fn run_in_directory(args: &OnsaleArgs, directory: &Path) -> anyhow::Result
     let cluster = Cluster::start(&args.create_cluster_options(), directory).await?;
     let bucket = Bucket::open(&create_bucket_options(&cluster.emulator.get_endpoint(), OWN_CLIENT_NAME))?;
     let mirror = match args.mirror {
-        Some(MirrorMode::Async) => Some(Mirror::start(&cluster, &args.create_cluster_options(), directory).await?),
+        Some(mode) => Some(Mirror::start(&cluster, mode, &args.create_cluster_options(), directory).await?),
         None => None,
     };
     let run = Run { args, directory, cluster: &cluster, mirror: mirror.as_ref(), bucket: &bucket, progress: &progress };

@@ -110,7 +110,12 @@ impl PromotedState {
         }
         let Some(promotion) = &result.promotion else { return Ok(()) };
         let check_write = |(lost_count, violations): &mut (u64, Violations), record: WriteRecord| {
-            *lost_count += u64::from(record.result.get_position() > Some(fork_position));
+            let is_lost = record.result.get_position() > Some(fork_position);
+            *lost_count += u64::from(is_lost);
+            if is_lost && result.is_synchronous {
+                violations
+                    .add(ViolationKind::WrongPromotion, format_args!("the fork is {fork_position}, before {record:?}"));
+            }
             if record.result.is_acknowledged() && record.timing.started_at > promotion.stopped_at {
                 violations.add(ViolationKind::AcknowledgedAfterPromotion, format_args!("{record:?}"));
             }
@@ -121,7 +126,8 @@ impl PromotedState {
                 (count + other_count, violations)
             })?;
         report.violations.merge(violations);
-        let lost_ms = log.last_lost_time.0.saturating_sub(fork_time_ms.0);
+        // Without a lost verdict, no client has seen the entries after the fork.
+        let lost_ms = u64::from(lost_count > 0) * log.last_lost_time.0.saturating_sub(fork_time_ms.0);
         report.add_figures([("lost_write_count", json!(lost_count)), ("lost_write_ms", json!(lost_ms))]);
         Ok(())
     }

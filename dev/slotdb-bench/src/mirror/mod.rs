@@ -32,10 +32,12 @@ const MAX_STOP_DELAY: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum MirrorMode {
     Async,
+    Sync,
 }
 
 pub struct Mirror<'a> {
     cluster: &'a Cluster,
+    mode: MirrorMode,
     pub nodes: Vec<Node>,
 }
 
@@ -62,6 +64,7 @@ pub struct MirrorResult {
     /// The highest for which `wait_until_mirrored` has returned.
     confirmed_position: Position,
     pub promotion: Option<Promotion>,
+    is_synchronous: bool,
 }
 
 fn get_mirror_url() -> String {
@@ -69,10 +72,20 @@ fn get_mirror_url() -> String {
 }
 
 impl<'a> Mirror<'a> {
-    pub async fn start(cluster: &'a Cluster, options: &ClusterOptions, directory: &Path) -> anyhow::Result<Self> {
-        let (mut mirror, url) = (Self { cluster, nodes: Vec::new() }, get_mirror_url());
+    pub async fn start(
+        cluster: &'a Cluster,
+        mode: MirrorMode,
+        options: &ClusterOptions,
+        directory: &Path,
+    ) -> anyhow::Result<Self> {
+        let (mut mirror, url) = (Self { cluster, mode, nodes: Vec::new() }, get_mirror_url());
         let addresses = cluster.get_addresses().join(",");
         mirror.run_command::<serde_json::Value>(BUCKET_URL, &["mirror", "add", &url, "--nodes", &addresses]).await?;
+        if mode == MirrorMode::Sync {
+            mirror
+                .run_json_command::<serde_json::Value>(&["mirror", "set", "--mode", "sync", "--nodes", &addresses])
+                .await?;
+        }
         let (endpoint, options) =
             (cluster.emulator.get_endpoint(), ClusterOptions { link_mbit: None, ..options.clone() });
         // The first index after the cluster's is that of the node which recovers the final state.
@@ -87,14 +100,19 @@ impl<'a> Mirror<'a> {
 
     /// Returns the lines of the command's output.
     async fn run_command<T: DeserializeOwned>(&self, bucket_url: &str, arguments: &[&str]) -> anyhow::Result<Vec<T>> {
+        let endpoint = self.cluster.emulator.get_endpoint();
+        self.run_json_command(&[arguments, &["--bucket", bucket_url, "--endpoint", &endpoint]].concat()).await
+    }
+
+    async fn promote_mirror(&self) -> anyhow::Result<Fork> {
+        let arguments: &[&str] =
+            if self.mode == MirrorMode::Sync { &["promote"] } else { &["promote", "--accept-loss"] };
+        self.run_command(&get_mirror_url(), arguments).await?.pop().context("promote has no output")
+    }
+
+    async fn run_json_command<T: DeserializeOwned>(&self, arguments: &[&str]) -> anyhow::Result<Vec<T>> {
         let mut command = create_command(&get_running_binary()?);
-        command.args(arguments).args([
-            "--json",
-            "--bucket",
-            bucket_url,
-            "--endpoint",
-            &self.cluster.emulator.get_endpoint(),
-        ]);
+        command.args(arguments).arg("--json");
         set_credentials(&mut command, "operator");
         let output = tokio::process::Command::from(command).kill_on_drop(true).output().await?;
         ensure!(
@@ -120,7 +138,7 @@ impl<'a> Mirror<'a> {
             if fault.promotes_mirror() { self.lose_region(fault).await.map(Some) } else { Ok(None) }
         };
         let (result, promotion) = tokio::try_join!(self.measure_lag(schedule, end), promote)?;
-        Ok(MirrorResult { promotion, ..result })
+        Ok(MirrorResult { promotion, is_synchronous: self.mode == MirrorMode::Sync, ..result })
     }
 
     /// A sample is the time for which `wait_until_mirrored` waits for a node's present position. The waits go on until the
@@ -161,11 +179,7 @@ impl<'a> Mirror<'a> {
                 .await?;
         }
         let started_at = clock.now();
-        let fork = self
-            .run_command(&get_mirror_url(), &["promote", "--accept-loss"])
-            .await?
-            .pop()
-            .context("promote has no output")?;
+        let fork = self.promote_mirror().await?;
         let command_duration = clock.now() - started_at;
         database
             .create_table("promoted", TableOptions::default())
@@ -177,7 +191,11 @@ impl<'a> Mirror<'a> {
         }
         tokio::time::sleep(SEPARATION).await;
         cluster.emulator.clear_faults().await?;
-        let stopped_at = if fault == FaultName::RegionLoss { started_at } else { clock.now() + MAX_STOP_DELAY };
+        let stopped_at = match (fault, self.mode) {
+            (FaultName::RegionLoss, _) => started_at,
+            (_, MirrorMode::Sync) => started_at + command_duration,
+            (_, MirrorMode::Async) => clock.now() + MAX_STOP_DELAY,
+        };
         Ok(Promotion { fork, command_duration, resume_duration, stopped_at })
     }
 
@@ -189,11 +207,7 @@ impl<'a> Mirror<'a> {
     ) -> anyhow::Result<PromotedState> {
         let fork = match &result.promotion {
             Some(promotion) => promotion.fork,
-            None => self
-                .run_command(&get_mirror_url(), &["promote", "--accept-loss"])
-                .await?
-                .pop()
-                .context("promote has no output")?,
+            None => self.promote_mirror().await?,
         };
         let lost_writes = self.run_command(BUCKET_URL, &["lost-writes"]).await?;
         PromotedState::read(&self.connect_to_mirror().await?, table_prefix, fork, lost_writes).await

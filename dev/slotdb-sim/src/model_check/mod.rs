@@ -13,6 +13,7 @@ mod old_release;
 mod process;
 mod search;
 pub mod segments;
+pub mod synchronous;
 mod system;
 pub mod zonal;
 

@@ -27,6 +27,7 @@ pub struct Evaluator {
     first_uses: BTreeMap<String, (Option<Transaction>, Verdict)>,
     /// The shortest retention of idempotency keys that was ever set.
     key_retention_ms: Option<u64>,
+    pub next_mirror_revision: u64,
     /// The results of the transaction that is being applied.
     results: Vec<MutationResult>,
 }
@@ -85,7 +86,12 @@ impl Evaluator {
                     .map(|position| self.tables.purges.push((own_position, position)))
                     .ok_or_else(create_invalid_outcome)
             }
-            Operation::RetireWriters { .. } | Operation::SetMirror { .. } => Ok(()),
+            Operation::SetMirror { setting, .. } => setting
+                .as_ref()
+                .filter(|setting| setting.revision == self.next_mirror_revision)
+                .map(|_| self.next_mirror_revision += 1)
+                .ok_or_else(create_invalid_outcome),
+            Operation::RetireWriters { .. } => Ok(()),
             Operation::Abort => Err(Outcome::Aborted),
         };
         self.create_verdict(result)

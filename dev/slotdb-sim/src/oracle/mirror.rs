@@ -1,12 +1,12 @@
 //! The judge of a mirror. It derives the mirror's log from its slots, and compares that with the primary's.
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use slotdb_checkpoint::{CheckpointRecord, StorageError, get_checkpoint_path};
 use slotdb_cluster::Output;
-use slotdb_format::ids::{EpochId, Position, SlotNumber};
+use slotdb_format::ids::{ConnectionId, EpochId, IntentId, Position, SlotNumber};
 use slotdb_format::log::{EncodedBatch, EpochMode, Floor, LogHead, Slot};
-use slotdb_format::model::{MirrorStatus, Query, ReadResponse};
+use slotdb_format::model::{MirrorMode, MirrorSetting, MirrorStatus, Query, ReadResponse};
 use slotdb_format::store::ObjectName;
 use slotdb_format::stored::witness::{Witness, WitnessLocation, WitnessStatus};
 use slotdb_format::wire::ClientResponse;
@@ -14,6 +14,9 @@ use slotdb_format::wire::ClientResponse;
 use super::{CheckResult, CommittedLog, Oracle, fail, parse_slot_number, require};
 use crate::environment::{Bucket, join_mirror_path};
 use crate::process::OperatorCommand;
+
+/// The scenario sends strong reads on it to the primary's nodes once the log of a synchronous mirror has ended.
+pub const LATE_READ_CONNECTION: ConnectionId = ConnectionId(u64::MAX);
 
 #[derive(Debug, Default)]
 pub struct MirrorModel {
@@ -27,6 +30,16 @@ pub struct MirrorModel {
     /// For each [`WitnessLocation`].
     pub witness_statuses: [Option<WitnessStatus>; 2],
     pub has_third_witness: bool,
+    /// Each setting of the primary that a slot of the mirror has, by the end of its batch.
+    settings: BTreeMap<Position, MirrorSetting>,
+    /// A promoter has recorded that its promotion loses nothing.
+    is_lossless: bool,
+    /// The scenario expects that.
+    pub is_promotion_lossless: bool,
+    /// The highest that a node of the primary has sent to a client.
+    revealed_position: Position,
+    /// The inserts that such a node has acknowledged without a verdict.
+    stored_ids: BTreeSet<IntentId>,
     /// Set once the promoting claim is valid.
     pub fork_position: Option<Position>,
     pub start_position: Option<Position>,
@@ -43,12 +56,29 @@ impl MirrorModel {
         self.copied_log.as_ref().map_or(Position(0), |log| log.get_head().position)
     }
 
+    /// The latest in the committed log of the mirror, once that has changed.
+    pub fn find_copied_setting(&self) -> Option<&MirrorSetting> {
+        self.settings.range(..=self.get_kept_position()).next_back().map(|(_, setting)| setting)
+    }
+
+    /// The end of the primary's entries in the mirror.
+    fn get_kept_position(&self) -> Position {
+        self.fork_position.unwrap_or(self.get_copied_position())
+    }
+
     pub fn count_epochs(&self) -> usize {
         self.copied_log.as_ref().map_or(0, CommittedLog::get_epoch_count)
     }
 
     pub(super) fn check_witness(&mut self, location: WitnessLocation, bytes: &[u8]) -> CheckResult {
-        let Ok(Witness { status, .. }) = Witness::decode(bytes) else { fail!(Promotion, "the witness is undecodable") };
+        let Ok(Witness { status, lossless_fork, .. }) = Witness::decode(bytes) else {
+            fail!(Promotion, "the witness is undecodable")
+        };
+        if lossless_fork.is_some() {
+            let fork = self.fork_position;
+            require!(lossless_fork == fork, Promotion, "the witness has the fork {lossless_fork:?}, not {fork:?}");
+            (self.is_lossless, self.start_position) = (true, fork);
+        }
         let previous = self.witness_statuses[location as usize]
             .replace(status)
             .filter(|previous| *previous != WitnessStatus::Attached);
@@ -73,7 +103,7 @@ impl MirrorModel {
         let copied_log = self.copied_log.get_or_insert_with(|| CommittedLog::from_cursor(&cursor));
         match (cursor.get_role().mode, &self.promoted_log) {
             (EpochMode::Async, Some(log)) => log.check_cursor(&cursor)?,
-            (EpochMode::Async, None) => {
+            (EpochMode::Async, None) if !self.is_lossless => {
                 let (fork, gap) = (self.fork_position, self.newest_checkpoint.catalog.get_position_gaps().last());
                 require!(
                     fork.map(|fork| fork..cursor.head.position).as_ref() == gap,
@@ -110,7 +140,7 @@ impl MirrorModel {
         let epoch_count = log.get_epoch_count();
         log.handle_slot_written(slot_number, bytes)?;
         for mode in log.iter_epoch_ids().skip(epoch_count).map(|epoch_id| self.claim_modes[&epoch_id]) {
-            let is_allowed = if is_promoted {
+            let is_allowed = if is_promoted || self.is_lossless {
                 mode == EpochMode::Async
             } else {
                 self.fork_position.is_none() && mode != EpochMode::Async
@@ -161,7 +191,7 @@ impl Oracle {
         }
     }
 
-    fn check_copy(&self, copy: &EncodedBatch) -> CheckResult {
+    fn check_copy(&mut self, copy: &EncodedBatch) -> CheckResult {
         let (header, Ok(copy)) = (copy.header, copy.clone().decode()) else {
             fail!(MirrorPrefix, "a copy is undecodable")
         };
@@ -172,6 +202,12 @@ impl Oracle {
         let is_equal =
             original.batch.time == copy.batch.time && original.batch.iter_entries().eq(copy.batch.iter_entries());
         require!(is_equal, MirrorPrefix, "the mirror's {header:?} differs from the primary's {:?}", original.header);
+        for effect in copy.batch.iter_inline_entries().flat_map(|(_, entry)| entry.effects) {
+            let settings = &mut self.mirror.settings;
+            settings.extend(
+                slotdb_txn::decode_mirror_effect(&effect).flatten().map(|setting| (header.head.position, setting)),
+            );
+        }
         Ok(())
     }
 
@@ -188,14 +224,64 @@ impl Oracle {
     /// A node answers `wait_until_mirrored` from this status.
     pub fn check_mirror_status(&self, node_index: usize, status: &MirrorStatus) -> CheckResult {
         let MirrorStatus::Primary(status) = status else { return Ok(()) };
-        let (reported, copied) =
-            (status.mirrored_position, self.mirror.fork_position.unwrap_or(self.mirror.get_copied_position()));
+        let (reported, copied) = (status.mirrored_position, self.mirror.get_kept_position());
         require!(
             reported <= copied,
             MirrorPrefix,
             "node {node_index} reports {reported} as mirrored, but the mirror has {copied}"
         );
         Ok(())
+    }
+
+    /// While a promotion would count as lossless, the mirror has all that clients have seen, or could see in a view at
+    /// `view_position`.
+    pub fn check_released(&self, view_position: Option<Position>) -> CheckResult {
+        let mirror = &self.mirror;
+        if mirror.is_lossless || mirror.find_copied_setting().is_some_and(|setting| setting.mode == MirrorMode::Sync) {
+            let (revealed, kept) =
+                (mirror.revealed_position.max(view_position.unwrap_or_default()), mirror.get_kept_position());
+            require!(
+                revealed <= kept,
+                LosslessPromotion,
+                "position {revealed} is revealed, but the mirror ends at {kept}"
+            );
+            let is_kept = |intent_id: &&IntentId| {
+                self.intents[intent_id].entry.as_ref().is_some_and(|(_, verdict)| verdict.position <= kept)
+            };
+            let lost_id = mirror.stored_ids.iter().find(|intent_id| !is_kept(intent_id));
+            require!(
+                lost_id.is_none(),
+                LosslessPromotion,
+                "{lost_id:?} is stored, but not in the mirror, which ends at {kept}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks a response of a node of the primary.
+    pub fn check_primary_response(&mut self, connection_id: ConnectionId, response: &ClientResponse) -> CheckResult {
+        let position = match response {
+            ClientResponse::Stored { intent_id, .. } => {
+                self.mirror.stored_ids.insert(*intent_id);
+                Position(0)
+            }
+            ClientResponse::Decided { verdict, .. } => verdict.position,
+            ClientResponse::DecidedWithResults { position, .. } | ClientResponse::WatchProgress { position, .. } => {
+                *position
+            }
+            ClientResponse::Read { result: Ok(response), .. } | ClientResponse::WatchPage { response, .. } => {
+                let is_late = connection_id == LATE_READ_CONNECTION;
+                require!(
+                    !is_late,
+                    LosslessPromotion,
+                    "the old primary has answered a strong read that arrived after the fork"
+                );
+                response.position
+            }
+            _ => return Ok(()),
+        };
+        self.mirror.revealed_position = self.mirror.revealed_position.max(position);
+        self.check_released(None)
     }
 
     /// Checks an output of a node of the primary. A verdict that left it earlier may still be on its way.
@@ -233,6 +319,10 @@ impl Oracle {
         );
         super::reads::check_page_size(query, &response)?;
         self.check_snapshot(query, &response, &[])
+    }
+
+    pub fn has_mirror_revision(&self, revision: u64) -> bool {
+        revision < self.evaluator.next_mirror_revision
     }
 
     /// Every idempotency key that has had a verdict.

@@ -27,6 +27,7 @@ mod zonal;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+pub use self::mirror::{LATE_READ_CONNECTION, MirrorModel};
 use evaluator::{Evaluator, is_same_verdict};
 pub use log::CommittedLog;
 use objects::ObjectIndex;
@@ -74,7 +75,7 @@ pub struct Oracle {
     pub now: Instant,
     pub statistics: Statistics,
     pub time_model: TimeModel,
-    pub mirror: mirror::MirrorModel,
+    pub mirror: MirrorModel,
     /// What the regional bucket alone has.
     log: CommittedLog,
     full_log: FullLog,

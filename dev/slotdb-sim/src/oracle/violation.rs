@@ -43,6 +43,8 @@ pub enum Property {
     Promotion,
     /// A primary whose mirror is promoted answers no client after an outage, or once it can read the witness.
     OldPrimary,
+    /// A promotion that counts as lossless keeps all that clients have seen, and the old primary proves no later read.
+    LosslessPromotion,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -6,11 +6,12 @@ use slotdb_cluster::{Input, MirrorInput, MirrorOutput};
 use slotdb_format::ids::{DatabaseId, NodeId};
 use slotdb_format::stored::witness::WitnessLocation;
 use slotdb_lsm::compaction::{TreeConfig, TreeWriter};
-use slotdb_mirror::{BatchQueue, CopyTask, check_witness, detach_mirror, promote_mirror, run_copy};
+use slotdb_mirror::{BatchQueue, CopyTask, Promoter, check_witness, detach_mirror, run_copy};
 
 use super::Context;
 use super::tasks::{TaskResult, Tasks};
 use crate::environment::Random;
+use crate::oracle::MirrorModel;
 
 pub const PRIMARY_ID: DatabaseId = DatabaseId(1);
 pub const MIRROR_ID: DatabaseId = DatabaseId(2);
@@ -29,6 +30,10 @@ pub(super) struct MirrorTasks {
 impl MirrorTasks {
     pub fn new(queue_bytes: usize) -> Self {
         Self { queue_bytes, copy: None }
+    }
+
+    fn get_queue(&self) -> &BatchQueue {
+        &self.copy.as_ref().expect("a copy task runs").0
     }
 
     pub fn handle_output(&mut self, output: MirrorOutput, tasks: &Tasks, context: &mut Context) {
@@ -51,34 +56,38 @@ impl MirrorTasks {
                     primary,
                     mirror,
                     mirror_id: setting.mirror_id,
+                    segments: tasks.segments.clone(),
+                    spawner: tasks.engine_tasks.clone(),
+                    is_awaited: setting.is_awaited(),
                     queue: queue.clone(),
                     cursor,
                     first_node_id,
                 };
-                let (task, handle) =
-                    abortable(run_copy(task, move |progress| send_result(to_result(MirrorInput::Progress(progress)))));
+                let (task, handle) = abortable(run_copy(task, move |progress| {
+                    send_result(to_result(MirrorInput::Progress(Box::new(progress))))
+                }));
                 tasks.start_task(task.map(|_| TaskResult::Wake));
                 self.copy = Some((queue, handle));
             }
-            MirrorOutput::Copy(batches) => {
-                let (queue, _) = self.copy.as_ref().expect("a copy task runs");
-                batches.into_iter().for_each(|batch| queue.push_batch(batch));
-            }
+            MirrorOutput::Copy { batches, sent_at } => self.get_queue().push_batches(batches, sent_at),
+            MirrorOutput::Probe { sent_at } => self.get_queue().request_probe(sent_at),
             // The seal needs a runtime, so only real processes write it. A restarted node reads the witness again.
-            MirrorOutput::StopCopy | MirrorOutput::SealLog(_) => {}
+            MirrorOutput::StopCopy | MirrorOutput::SealLog(_) | MirrorOutput::AcceptDatabases(_) => {}
         }
     }
 }
 
 /// `tasks` are those of a process in the mirror's region.
 pub(super) fn start_operator_command(
-    (command, has_third_witness): (OperatorCommand, bool),
+    command: OperatorCommand,
+    model: &MirrorModel,
     tasks: &Tasks,
     tree: TreeConfig,
     seed: u64,
 ) {
     let (mirror, cache, spawner) = (tasks.bucket.clone(), tasks.cache.clone(), tasks.engine_tasks.clone());
-    let third_bucket = has_third_witness.then(|| mirror.to_third_client());
+    let third_bucket = model.has_third_witness.then(|| mirror.to_third_client());
+    let accepts_loss = !model.is_promotion_lossless || seed.is_multiple_of(2);
     tasks.start_task(async move {
         let random = std::cell::RefCell::new(Random::new(seed));
         let create_engine = || {
@@ -87,11 +96,11 @@ pub(super) fn start_operator_command(
         };
         let result = match command {
             OperatorCommand::Promote => {
-                promote_mirror((&mirror, third_bucket.as_ref()), MIRROR_ID, create_engine, |range| {
-                    random.borrow_mut().draw_integer(range)
-                })
-                .await
-                .map(drop)
+                let draw_integer = |range| random.borrow_mut().draw_integer(range);
+                let (mirror, third_bucket) = (&mirror, third_bucket.as_ref());
+                let promoter =
+                    Promoter { mirror, third_bucket, mirror_id: MIRROR_ID, accepts_loss, create_engine, draw_integer };
+                promoter.promote_mirror().await.map(drop)
             }
             OperatorCommand::Detach => detach_mirror(third_bucket.as_ref().unwrap_or(&mirror), MIRROR_ID).await,
         };

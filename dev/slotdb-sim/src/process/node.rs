@@ -258,7 +258,8 @@ impl Machine {
         if let Some(process) = &self.process {
             let seed = context.environment.random.draw_id() as u64;
             super::mirror::start_operator_command(
-                (command, context.oracle.mirror.has_third_witness),
+                command,
+                &context.oracle.mirror,
                 &process.tasks,
                 self.settings.engine.tree,
                 seed,
@@ -341,6 +342,9 @@ impl Machine {
                 false => context.oracle.check_applied_head(self.index, node.get_log_head())?,
             }
             context.oracle.check_mirror_status(self.index, &node.get_mirror_status())?;
+            if !process.serves_mirror {
+                context.oracle.check_released(node.get_read_view().map(|view| view.get_position()))?;
+            }
             let version = node.get_cluster_version();
             require!(
                 version <= process.max_version,
@@ -382,7 +386,11 @@ impl Machine {
                     process.send_response(connection_id, response, context)?;
                     continue;
                 }
-                TaskResult::History(connection_id, response) => {
+                TaskResult::History(connection_id, mut response) => {
+                    if let (ClientResponse::Read { result, .. }, Some(node)) = (&mut response, &process.node) {
+                        let status = node.get_mirror_status();
+                        *result = result.clone().and_then(|page| slotdb_cluster::require_released(&status, page));
+                    }
                     context.oracle.statistics.count_history_read(&response);
                     process.send_response(connection_id, response, context)?;
                     continue;
@@ -420,6 +428,7 @@ impl Machine {
                     let node_id = NodeId(context.environment.random.draw_id());
                     let store_clock = context.environment.store.sample_clock(true_time, now.instant, node_id);
                     let config = NodeConfig {
+                        database_id: if process.serves_mirror { super::MIRROR_ID } else { super::PRIMARY_ID },
                         node_id,
                         address: self.index.to_string(),
                         started_at: store_clock.sent_at,
@@ -601,6 +610,7 @@ impl Process {
             return Ok(());
         }
         context.oracle.check_response(&response)?;
+        context.oracle.check_primary_response(connection_id, &response)?;
         self.send_packet(Endpoint::Client(connection_id), Packet::Response(response), context);
         Ok(())
     }

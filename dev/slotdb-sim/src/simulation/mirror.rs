@@ -8,8 +8,8 @@ use slotdb_cluster::Input;
 use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, Sequence, WriterId};
 use slotdb_format::log::Floor;
 use slotdb_format::model::{
-    Consistency, Intent, MirrorSetting, MirrorStatus, Operation, Outcome, Query, ReadRequest, Route, Submission,
-    TableOptions,
+    Consistency, Intent, MirrorMode, MirrorSetting, MirrorStatus, Operation, Outcome, Query, ReadRequest, Route,
+    Submission, TableOptions,
 };
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::witness::{Witness, WitnessStatus};
@@ -18,7 +18,7 @@ use slotdb_mirror::{create_seed_cursor, restart_history};
 
 use super::{Fault, NodeFault, RunReport, Scenario, Simulation, Target};
 use crate::environment::{Command, THIRD_WITNESS_PATH, join_mirror_path};
-use crate::oracle::{CheckResult, fail, require};
+use crate::oracle::{CheckResult, LATE_READ_CONNECTION, fail, require};
 use crate::process::{ClientSettings, MIRROR_ID, Machine, NodeSettings, OperatorCommand, PRIMARY_ID};
 use crate::workload::{Workload, create_schema, create_write, list_full_scans};
 
@@ -40,6 +40,8 @@ pub enum MirrorEnding {
     LivePromotion,
     /// One operator removes the mirror while another promotes it.
     RemovalRace,
+    /// The mirror is synchronous, and is promoted beside the faults of a primary that runs on or has stopped.
+    LosslessPromotion,
 }
 
 /// What a run has reached.
@@ -52,6 +54,8 @@ pub struct MirrorReport {
     /// The two buckets were at different stages of a purge when the promotion began.
     pub was_purge_split: bool,
     pub has_finished_purge: bool,
+    pub mode_change_count: u64,
+    pub is_lossless: bool,
 }
 
 pub fn run_mirror_scenario(seed: u64, ending: MirrorEnding) -> CheckResult<(RunReport, MirrorReport)> {
@@ -63,14 +67,25 @@ pub fn run_mirror_scenario(seed: u64, ending: MirrorEnding) -> CheckResult<(RunR
         _ => scenario,
     };
     scenario.is_erasure_checked = false;
+    let changes_mode = ending == MirrorEnding::LosslessPromotion || seed % 4 == 3;
+    if changes_mode {
+        // A node of a synchronous primary serves only while it reaches the leader.
+        scenario.lasting_faults.clear();
+    }
     let faults = std::mem::take(&mut scenario.faults);
-    let mut run =
-        MirrorRun { simulation: Simulation::new(scenario), report: MirrorReport::default(), request_count: 0 };
+    let mut run = MirrorRun {
+        simulation: Simulation::new(scenario),
+        report: MirrorReport::default(),
+        request_count: 0,
+        setting: MirrorSetting::new(PRIMARY_ID, "mirror".to_owned(), MIRROR_ID),
+        changes_mode,
+    };
     run.simulation.context.oracle.mirror.has_third_witness = seed % 3 == 1;
     run.add_mirror()?;
     run.run_faults(faults)?;
     match ending {
         MirrorEnding::Recovery => run.check_recovery()?,
+        MirrorEnding::LosslessPromotion => run.check_lossless_promotion()?,
         ending => run.check_promotion(ending)?,
     }
     let MirrorRun { simulation, report, .. } = run;
@@ -85,6 +100,10 @@ struct MirrorRun {
     simulation: Simulation,
     report: MirrorReport,
     request_count: u64,
+    /// The latest that a client has been told to log.
+    setting: MirrorSetting,
+    /// The operator changes the mode during the faults.
+    changes_mode: bool,
 }
 
 impl Simulation {
@@ -116,8 +135,7 @@ impl Simulation {
     }
 
     fn create_witnesses(&mut self) -> CheckResult {
-        let (status, third_url) = (WitnessStatus::Attached, self.get_third_url());
-        let witness = Witness { primary_id: PRIMARY_ID, mirror_id: MIRROR_ID, status, third_url };
+        let witness = Witness::new(PRIMARY_ID, MIRROR_ID, self.get_third_url());
         let third_path = witness.third_url.is_some().then(|| THIRD_WITNESS_PATH.to_owned());
         let mut paths = [join_mirror_path(&ObjectName::Witness.to_string())].into_iter().chain(third_path);
         paths.try_for_each(|path| self.create_object(path, witness.encode()))
@@ -152,8 +170,8 @@ impl MirrorRun {
         simulation.set_request_fault(None);
         simulation.run_scripts(0..1, |_| create_schema())?;
         simulation.create_witnesses()?;
-        let witness_url = simulation.get_third_url();
-        let setting = MirrorSetting { url: "mirror".to_owned(), mirror_id: MIRROR_ID, max_lag_ms: None, witness_url };
+        self.setting.witness_url = simulation.get_third_url();
+        let setting = self.setting.clone();
         let operation = Operation::SetMirror { mirror_id: MIRROR_ID, is_new: true, setting: Some(Box::new(setting)) };
         simulation.run_scripts(0..1, |_| vec![create_write(operation.clone())])?;
         let position = simulation.context.oracle.get_position();
@@ -196,10 +214,34 @@ impl MirrorRun {
                 1 => simulation.mirror_machines[index].pause_process(downtime, &mut simulation.context),
                 2 => simulation.set_mirror_reachable(false),
                 3..=7 => simulation.set_mirror_reachable(true),
+                8..=20 if self.changes_mode => {
+                    self.change_mode(if kind < 12 { MirrorMode::Async } else { MirrorMode::Sync })
+                }
                 _ => {}
             }
         }
         Ok(())
+    }
+
+    /// Whether the mirror has the latest change of the mode.
+    fn is_mode_settled(&self) -> bool {
+        self.simulation.context.oracle.mirror.find_copied_setting().map_or(0, |copied| copied.revision)
+            == self.setting.revision
+    }
+
+    /// Takes one step towards `mode`, as `slotdb mirror set` does. Until the mirror has the last step, it only repeats that.
+    fn change_mode(&mut self, mode: MirrorMode) {
+        if self.setting.mode != mode && self.is_mode_settled() {
+            let mode = if self.setting.mode == MirrorMode::Transition { mode } else { MirrorMode::Transition };
+            self.setting = MirrorSetting { mode, ..self.setting.to_next_revision() };
+            self.report.mode_change_count += 1;
+        }
+        if !self.simulation.context.oracle.has_mirror_revision(self.setting.revision) {
+            let setting = Some(Box::new(self.setting.clone()));
+            let write = create_write(Operation::SetMirror { mirror_id: MIRROR_ID, is_new: false, setting });
+            let node_index = self.draw_integer(self.simulation.machines.len() as u64 - 1) as usize;
+            self.simulation.add_client(ClientSettings::new_pinned(node_index), Workload::new_single(write));
+        }
     }
 
     fn end_faults(&mut self) {
@@ -311,8 +353,9 @@ impl MirrorRun {
     }
 
     fn check_recovery(&mut self) -> CheckResult {
-        // With a third bucket, the primary recovers from every fault without its mirror.
-        self.simulation.set_mirror_reachable(!self.simulation.context.oracle.mirror.has_third_witness);
+        // With a third bucket, an asynchronous primary recovers from every fault without its mirror.
+        self.simulation
+            .set_mirror_reachable(self.changes_mode || !self.simulation.context.oracle.mirror.has_third_witness);
         self.end_faults();
         self.simulation.check_recovery()?;
         self.simulation.set_mirror_reachable(true);
@@ -359,6 +402,11 @@ impl MirrorRun {
             return self.run_for_at_most(3000);
         }
         self.start_command(0, OperatorCommand::Promote);
+        self.interrupt_promotion()
+    }
+
+    /// May kill the promoter, or start a second one.
+    fn interrupt_promotion(&mut self) -> CheckResult {
         self.run_for_at_most(600)?;
         match self.draw_integer(2) {
             0 => self.start_command(1, OperatorCommand::Promote),
@@ -426,6 +474,56 @@ impl MirrorRun {
         self.wait_for_purge()
     }
 
+    fn check_lossless_promotion(&mut self) -> CheckResult {
+        self.simulation.set_mirror_reachable(true);
+        let (store_faults, client_count) =
+            (self.simulation.scenario.store_faults, self.simulation.scenario.clients.len());
+        self.end_faults();
+        self.simulation.clients[..client_count].iter_mut().for_each(|client| client.workload.is_stopped = false);
+        let deadline = self.simulation.get_time() + REGION_OUTAGE * 6;
+        while !(self.setting.mode == MirrorMode::Sync && self.is_mode_settled()) {
+            require!(self.simulation.get_time() < deadline, Progress, "the mirror does not get {:?}", self.setting);
+            self.change_mode(MirrorMode::Sync);
+            self.simulation.run_for(STEP * 3)?;
+        }
+        self.simulation.context.oracle.mirror.is_promotion_lossless = true;
+        self.simulation.set_store_faults(store_faults);
+        self.run_for_at_most(2000)?;
+        match self.draw_integer(3) {
+            0 => self.simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::Pause(REGION_OUTAGE))),
+            1 => self.simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::Shutdown)),
+            // Only an idle primary has no position that the mirror lacks.
+            2 => self.simulation.clients.iter_mut().for_each(|client| client.workload.stop_operations()),
+            _ => {}
+        }
+        self.run_for_at_most(1000)?;
+        self.start_command(0, OperatorCommand::Promote);
+        let deadline = self.simulation.get_time() + REGION_OUTAGE;
+        while self.simulation.context.oracle.mirror.fork_position.is_none() && self.simulation.get_time() < deadline {
+            self.simulation.run_for(RESPONSE_POLL_INTERVAL)?;
+        }
+        if self.simulation.context.oracle.mirror.fork_position.is_some() {
+            self.send_late_reads();
+        }
+        self.interrupt_promotion()?;
+        self.finish_promotion()?;
+        self.check_promoted_database()?;
+        require!(self.report.is_lossless, Promotion, "the promotion of a synchronous mirror has skipped positions");
+        self.check_old_primary(MirrorEnding::LosslessPromotion)
+    }
+
+    fn send_late_reads(&mut self) {
+        let (query, consistency, timeouts) = (Query::Tables, Consistency::Strong, Default::default());
+        let request = ReadRequest { query, consistency, min_position: Position(0), unfolded: Vec::new(), timeouts };
+        for machine in &mut self.simulation.machines {
+            let request = ClientRequest::Read { request_id: RequestId(0), request: request.clone() };
+            machine.handle_input(
+                Input::Client { connection_id: LATE_READ_CONNECTION, request },
+                &mut self.simulation.context,
+            );
+        }
+    }
+
     /// After an outage it must not answer even while it cannot reach the witness.
     fn check_old_primary(&mut self, ending: MirrorEnding) -> CheckResult {
         self.simulation.context.oracle.mirror.is_primary_ended = ending == MirrorEnding::RegionLoss;
@@ -454,6 +552,7 @@ impl MirrorRun {
             fail!(Promotion, "a promotion has succeeded without a valid claim and a checkpoint");
         };
         (self.report.is_promoted, self.report.lost_entry_count) = (true, oracle.get_position().0 - fork_position.0);
+        self.report.is_lossless = fork_position == start_position;
         self.check_state(0, Consistency::AtPosition(start_position), Position(0))?;
         for index in 0..MIRROR_NODE_COUNT {
             let id = IntentId { writer_id: WriterId(index as u128 + 1), sequence: Sequence(0) };

@@ -41,6 +41,7 @@ mod slow_leaders;
 mod slow_nodes;
 mod slow_takeovers;
 mod store_routes;
+mod synchronous_model;
 mod takeover;
 #[cfg(debug_assertions)]
 mod upgrades;

@@ -116,3 +116,22 @@ fn expiry_of_history_that_the_mirror_lacks_is_caught() {
     let run_seed = |seed| Ok(run_mirror_scenario(seed, MirrorEnding::Recovery)?.0);
     assert_caught(PlantedBug::HistoryExpiresBeforeMirror, run_seed, Property::Progress);
 }
+
+#[test]
+fn synchronous_mirror_is_promoted_without_loss() {
+    let reports = run_seeds(MirrorEnding::LosslessPromotion);
+    assert!(reports.iter().all(|report| report.is_lossless));
+    assert_reached(&reports, "a return to the asynchronous mode", |report| report.mode_change_count > 3);
+    assert_reached(&reports, "checked reads", |report| report.checked_read_count > 6);
+    assert_reached(&reports, "entries that nobody has seen", |report| report.lost_entry_count > 0);
+}
+
+#[test]
+fn each_violation_of_the_synchronous_mode_is_caught() {
+    use PlantedBug::*;
+    let run_seed = |seed| Ok(run_mirror_scenario(seed, MirrorEnding::LosslessPromotion)?.0);
+    for bug in [AnswerBeforeMirror, ViewAheadOfMirror, ReadWithoutMirrorProof, ConfirmInsertWithSynchronousMirror] {
+        assert_caught(bug, run_seed, Property::LosslessPromotion);
+    }
+    assert_caught(PromoteAsynchronousAsLossless, run_region_loss, Property::LosslessPromotion);
+}
