@@ -7,7 +7,7 @@
 mod descriptor;
 
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use tokio::time::{Instant, Sleep};
@@ -17,8 +17,8 @@ pub struct PreciseTimer(Source);
 enum Source {
     #[cfg(target_os = "linux")]
     Descriptor(descriptor::TimerDescriptor),
-    /// Also used if the process has no free descriptor. `None` while the timer is not set.
-    Wheel(Option<Pin<Box<Sleep>>>),
+    /// Also used if the process has no free descriptor. `sleep` is `None` while the timer is not set.
+    Wheel { sleep: Option<Pin<Box<Sleep>>>, waker: Option<Waker> },
 }
 
 impl PreciseTimer {
@@ -28,7 +28,7 @@ impl PreciseTimer {
         if let Ok(descriptor) = descriptor::TimerDescriptor::new() {
             return Self(Source::Descriptor(descriptor));
         }
-        Self(Source::Wheel(None))
+        Self(Source::Wheel { sleep: None, waker: None })
     }
 
     /// May return early if an earlier expiry was not polled.
@@ -37,13 +37,15 @@ impl PreciseTimer {
         std::future::poll_fn(|context| self.poll_expiry(context)).await;
     }
 
-    /// Replaces the expiry; `None` disarms the timer. Panics if `duration` overflows the clock.
+    /// Replaces the expiry; `None` disarms the timer. A task that waits in [`Self::poll_expiry`] is woken at the new one.
+    /// Panics if `duration` overflows the clock.
     pub fn set_duration(&mut self, duration: Option<Duration>) {
         match &mut self.0 {
             #[cfg(target_os = "linux")]
             Source::Descriptor(descriptor) => descriptor.set_duration(duration),
-            Source::Wheel(sleep) => {
+            Source::Wheel { sleep, waker } => {
                 *sleep = duration.map(|duration| Box::pin(tokio::time::sleep_until(Instant::now() + duration)));
+                waker.take().into_iter().for_each(Waker::wake);
             }
         }
     }
@@ -53,9 +55,11 @@ impl PreciseTimer {
         match &mut self.0 {
             #[cfg(target_os = "linux")]
             Source::Descriptor(descriptor) => descriptor.poll_expiry(context),
-            Source::Wheel(sleep) => sleep
-                .take_if(|sleep| sleep.as_mut().poll(context).is_ready())
-                .map_or(Poll::Pending, |_| Poll::Ready(())),
+            Source::Wheel { sleep, waker } => {
+                let is_expired = sleep.take_if(|sleep| sleep.as_mut().poll(context).is_ready()).is_some();
+                *waker = (!is_expired).then(|| context.waker().clone());
+                if is_expired { Poll::Ready(()) } else { Poll::Pending }
+            }
         }
     }
 }
@@ -67,7 +71,7 @@ mod tests {
     #[tokio::test]
     async fn both_sources_expire_after_the_duration_and_not_when_disarmed() {
         let duration = Duration::from_millis(5);
-        for mut timer in [PreciseTimer::create(), PreciseTimer(Source::Wheel(None))] {
+        for mut timer in [PreciseTimer::create(), PreciseTimer(Source::Wheel { sleep: None, waker: None })] {
             timer.sleep(Duration::ZERO).await;
             let start = Instant::now();
             timer.sleep(duration).await;

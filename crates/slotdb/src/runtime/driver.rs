@@ -142,7 +142,7 @@ impl Driver {
         self.client.handle_timeout(now);
         has_progress |= self.apply_outputs();
         has_progress |= self.poll_sockets(now, |driver, socket| driver.write_socket(socket, context, now));
-        has_progress |= self.poll_timer(context, now);
+        self.set_timer(context, now);
         if has_progress { Poll::Ready(()) } else { Poll::Pending }
     }
 
@@ -375,13 +375,12 @@ impl Driver {
         self.sockets.push(Socket { connection_id, node_index, address, state: SocketState::Connecting(future) });
     }
 
-    /// Returns whether the timer has fired.
-    fn poll_timer(&mut self, context: &mut Context<'_>, now: Instant) -> bool {
+    fn set_timer(&mut self, context: &Context<'_>, now: Instant) {
         let convert_to_clock = |instant: Instant| self.origin + (instant - Instant::default());
         let deadline = Some(self.client.get_deadline().min(self.survey.get_deadline()))
             .filter(|deadline| *deadline != Instant::NEVER);
         let deadline = deadline.map(|deadline| convert_to_clock(deadline.min(now + MAX_TIMER_DURATION)));
-        self.timer.poll_deadline(context, convert_to_clock(now), deadline)
+        self.timer.set_deadline(context, convert_to_clock(now), deadline);
     }
 
     fn convert_instant(&self, instant: tokio::time::Instant) -> Instant {
