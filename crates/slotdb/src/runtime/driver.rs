@@ -1,7 +1,9 @@
 //! The task that connects the client state machine to callers, its sockets and a timer.
 //!
-//! Requests that are ready together share one write. An idle client has no timer.
+//! Requests that are ready together share one write. An idle client has no deadline. A step that has emptied its sources
+//! is not repeated, so a request costs one step and its response another.
 
+use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,10 +19,10 @@ use slotdb_format::model::InvalidInput;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::v3::ClientAdapter;
 use slotdb_format::wire::{ClientRequest, ClientResponse, decode_client_response};
-use slotdb_net::{Connection, FrameWriter, NetError};
-use tokio::sync::{mpsc, oneshot};
+use slotdb_net::{Connection, FrameReader, FrameWriter, NetError};
+use tokio::sync::oneshot;
 
-use super::command::{Command, Completion};
+use super::command::{Command, CommandReceiver, Completion};
 use super::connector::{Handshake, HandshakeResult, Reactor};
 use super::survey::Survey;
 use super::timer::Timer;
@@ -42,14 +44,16 @@ pub(super) struct Driver {
     reactor: Reactor,
     /// Updated before a caller gets its reply; callers may also raise it.
     last_position: Arc<AtomicU64>,
-    commands: mpsc::UnboundedReceiver<Command>,
-    command_buffer: Vec<Command>,
+    commands: CommandReceiver,
+    command_buffer: VecDeque<Command>,
     /// By request id.
     responders: SequentialMap<(Option<IntentId>, oneshot::Sender<Completion>)>,
     watch_senders: HashMap<RequestId, WatchSender>,
     watch_state: WatchStatePublisher,
     /// Several exist while the client moves to another node, or tries learned ones.
     sockets: Vec<Socket>,
+    /// A socket has opened since the last comparison with the database that the client is bound to.
+    has_unchecked_socket: bool,
     /// By node index, the oldest connection attempt that timed out. It continues beside later attempts, so that
     /// a name lookup or a handshake may take as long as the caller's timeout.
     slow_attempts: HashMap<usize, MaybeDone<BoxFuture<'static, HandshakeResult>>>,
@@ -80,7 +84,7 @@ impl Driver {
         connector: Arc<Connector>,
         reactor: Reactor,
         last_position: Arc<AtomicU64>,
-        commands: mpsc::UnboundedReceiver<Command>,
+        commands: CommandReceiver,
         watch_state: WatchStatePublisher,
     ) -> Self {
         Self {
@@ -90,10 +94,11 @@ impl Driver {
             reactor,
             last_position,
             commands,
-            command_buffer: Vec::new(),
+            command_buffer: VecDeque::new(),
             responders: SequentialMap::default(),
             watch_senders: HashMap::default(),
             sockets: Vec::new(),
+            has_unchecked_socket: false,
             slow_attempts: HashMap::default(),
             first_address_index: generate_random() as usize,
             origin: watch_state.origin,
@@ -111,9 +116,6 @@ impl Driver {
         self.client.close();
         self.send_settlement();
         self.apply_outputs();
-        // A command that enters the channel while its receiver is dropped would stay there, and its caller would wait for ever.
-        self.commands.close();
-        while self.commands.recv().await.is_some() {}
     }
 
     /// Does not wait for the socket: verdicts that stay unconfirmed expire instead.
@@ -133,12 +135,12 @@ impl Driver {
         let now = self.convert_instant(tokio::time::Instant::now());
         self.slow_attempts.values_mut().for_each(|attempt| _ = Pin::new(attempt).poll(context));
         let mut has_progress = self.poll_sockets(now, |driver, socket| driver.read_socket(socket, context, now));
-        if self.receive_commands(context) {
-            self.survey.start_round_if_due(now);
-            has_progress = true;
-        }
+        has_progress |= self.receive_commands(context, now);
         self.apply_survey(context, now);
-        has_progress |= self.poll_sockets(now, |driver, socket| driver.check_database(socket).map(|()| false));
+        if self.has_unchecked_socket && self.connector.get_database_id().is_some() {
+            self.has_unchecked_socket = false;
+            has_progress |= self.poll_sockets(now, |driver, socket| driver.check_database(socket).map(|()| false));
+        }
         self.client.handle_timeout(now);
         has_progress |= self.apply_outputs();
         has_progress |= self.poll_sockets(now, |driver, socket| driver.write_socket(socket, context, now));
@@ -180,27 +182,42 @@ impl Driver {
                 }
                 *state = SocketState::Open { connection, adapter, database_id, is_write_blocked: false };
                 self.slow_attempts.clear();
+                self.has_unchecked_socket = true;
                 self.client.handle_connected(now, *connection_id);
             }
             SocketState::Open { connection, adapter, .. } => {
-                let Poll::Ready(()) = connection.reader.poll_fill_buffer(context)? else { return Ok(false) };
-                self.client.handle_progress(now, *connection_id);
-                let decode_body = |body: &[u8]| match &*adapter {
-                    Some(adapter) => adapter.decode_response(body),
-                    None => decode_client_response(body),
-                };
-                while let Some(mut response) = connection.reader.decode_buffered_with(decode_body)? {
-                    if let ClientResponse::Nodes(addresses) = &mut response {
-                        addresses.retain(|address| self.connector.is_new_address(address));
-                    }
-                    self.client.handle_response(now, *connection_id, response);
-                }
-                if connection.reader.has_partial_frame() {
-                    self.client.handle_partial_response(now);
+                // After a read that has emptied the socket, the second one only registers the waker.
+                for _ in 0..2 {
+                    let Poll::Ready(()) = connection.reader.poll_fill_buffer(context)? else { return Ok(false) };
+                    self.handle_input(now, *connection_id, &mut connection.reader, adapter.as_ref())?;
                 }
             }
         }
         Ok(true)
+    }
+
+    fn handle_input(
+        &mut self,
+        now: Instant,
+        connection_id: ConnectionId,
+        reader: &mut FrameReader,
+        adapter: Option<&ClientAdapter>,
+    ) -> Result<(), NetError> {
+        self.client.handle_progress(now, connection_id);
+        let decode_body = |body: &[u8]| match adapter {
+            Some(adapter) => adapter.decode_response(body),
+            None => decode_client_response(body),
+        };
+        while let Some(mut response) = reader.decode_buffered_with(decode_body)? {
+            if let ClientResponse::Nodes(addresses) = &mut response {
+                addresses.retain(|address| self.connector.is_new_address(address));
+            }
+            self.client.handle_response(now, connection_id, response);
+        }
+        if reader.has_partial_frame() {
+            self.client.handle_partial_response(now);
+        }
+        Ok(())
     }
 
     /// Refuses the waiting requests during a conflict.
@@ -268,12 +285,19 @@ impl Driver {
         self.client.handle_closed(now, socket.connection_id, reason);
     }
 
-    fn receive_commands(&mut self, context: &mut Context<'_>) -> bool {
-        let mut commands = std::mem::take(&mut self.command_buffer);
-        let received_count = self.commands.poll_recv_many(context, &mut commands, MAX_COMMANDS_PER_STEP);
-        self.is_closed |= received_count == Poll::Ready(0);
+    /// Returns whether another step must follow.
+    fn receive_commands(&mut self, context: &Context<'_>, now: Instant) -> bool {
+        // Commands that arrived while some were left over have used up the waker.
+        let had_backlog = !self.command_buffer.is_empty();
+        if !had_backlog {
+            self.commands.take_commands(context, &mut self.command_buffer);
+        }
         self.client.advance_last_position(Position(self.last_position.load(Ordering::Acquire)));
-        for command in commands.drain(..) {
+        if !self.command_buffer.is_empty() {
+            self.survey.start_round_if_due(now);
+        }
+        for _ in 0..MAX_COMMANDS_PER_STEP {
+            let Some(command) = self.command_buffer.pop_front() else { break };
             match command {
                 Command::Start { request, start, timeout, responder } if !self.is_closed => {
                     match self.client.start_request(self.convert_instant(start), request, timeout.duration) {
@@ -293,6 +317,7 @@ impl Driver {
                             self.client.allow_push(started.request_id, options.window_bytes, options.is_view);
                             sender.0.lock().request_id = Some(started.request_id);
                             self.watch_senders.insert(started.request_id, sender);
+                            self.compare_clocks();
                         }
                         Err(error) => sender.send_event(WatchEvent::Complete(Err(error))),
                     }
@@ -303,17 +328,13 @@ impl Driver {
                 Command::Start { .. } | Command::OpenWatch { .. } | Command::Close => self.is_closed = true,
             }
         }
-        self.command_buffer = commands;
-        received_count.is_ready()
+        had_backlog || self.is_closed || !self.command_buffer.is_empty()
     }
 
     /// Returns whether a connection attempt has started and must be polled.
     fn apply_outputs(&mut self) -> bool {
         self.last_position.fetch_max(self.client.get_last_position().0, Ordering::AcqRel);
         self.watch_state.publish_unfolded_tables(self.client.list_unfolded_tables());
-        if !self.watch_senders.is_empty() {
-            self.watch_state.compare_clocks(self.convert_instant(tokio::time::Instant::now()));
-        }
         let mut is_connecting = false;
         while let Some(output) = self.client.poll_output() {
             match output {
@@ -350,6 +371,7 @@ impl Driver {
                     self.watch_senders[&request_id].send_event(WatchEvent::Page(response));
                 }
                 ClientOutput::WatchProgress { progress, is_periodic } => {
+                    self.compare_clocks();
                     self.watch_state.publish_progress(progress, is_periodic);
                 }
                 ClientOutput::Reissued { request_id, intent_id } => {
@@ -381,6 +403,10 @@ impl Driver {
             .filter(|deadline| *deadline != Instant::NEVER);
         let deadline = deadline.map(|deadline| convert_to_clock(deadline.min(now + MAX_TIMER_DURATION)));
         self.timer.set_deadline(context, convert_to_clock(now), deadline);
+    }
+
+    fn compare_clocks(&mut self) {
+        self.watch_state.compare_clocks(self.convert_instant(tokio::time::Instant::now()));
     }
 
     fn convert_instant(&self, instant: tokio::time::Instant) -> Instant {

@@ -11,11 +11,11 @@ use std::time::Duration;
 use once_cell::race::OnceBox;
 use slotdb_client::{Client, ClientConfig, ClientLimits, RefusalReason, Reply, Request};
 use slotdb_format::ids::Position;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio::task::coop;
 use tokio::time::Instant;
 
-use super::command::{Command, Completion, Timeout};
+use super::command::{Command, CommandSender, Completion, Timeout, create_command_channel};
 use super::connector::Reactor;
 use super::driver::Driver;
 use super::watch_channel::{PushOptions, WatchReceiver, WatchSender};
@@ -32,7 +32,7 @@ pub(crate) struct Sessions {
 
 struct Session {
     process: ProcessIdentity,
-    commands: Option<mpsc::UnboundedSender<Command>>,
+    commands: Option<CommandSender>,
     watch_state: watch::Receiver<WatchState>,
     /// The session of a descendant process, in that process's copy of the memory.
     next: OnceBox<Session>,
@@ -65,7 +65,7 @@ impl Sessions {
     pub async fn execute_request(&self, request: Request, timeout: Timeout) -> Completion {
         let (start, (responder, receiver)) = (Instant::now(), oneshot::channel());
         if let Some(commands) = &self.get_session().commands
-            && commands.send(Command::Start { request, start, timeout, responder }).is_ok()
+            && commands.send_command(Command::Start { request, start, timeout, responder })
         {
             // Under Tokio's budget, a task that joins N requests would poll all of them for every 128 that advance.
             // The driver answers every request that it starts, even when it is dropped.
@@ -82,8 +82,7 @@ impl Sessions {
     pub fn try_start_request(&self, request: Request, timeout: Timeout) -> Option<StartedRequest> {
         let (session, (responder, receiver)) = (self.get_session(), oneshot::channel());
         let command = Command::Start { request, start: Instant::now(), timeout, responder };
-        session.commands.as_ref()?.send(command).ok()?;
-        Some(StartedRequest { process: session.process, receiver })
+        session.commands.as_ref()?.send_command(command).then_some(StartedRequest { process: session.process, receiver })
     }
 
     /// Starts a read of changes, whose pages the node pushes. Its `timeout` ends with the first page.
@@ -93,7 +92,7 @@ impl Sessions {
         state.mark_unchanged();
         let receiver = WatchReceiver { process: *process, queue: sender.0.clone(), state, commands: commands.clone() };
         if let Some(commands) = commands {
-            _ = commands.send(Command::OpenWatch { request, start: Instant::now(), timeout, options, sender });
+            commands.send_command(Command::OpenWatch { request, start: Instant::now(), timeout, options, sender });
         }
         receiver
     }
@@ -105,7 +104,7 @@ impl Sessions {
 
     pub fn close(&self) {
         if let Some(commands) = &self.get_session().commands {
-            _ = commands.send(Command::Close);
+            commands.send_command(Command::Close);
         }
     }
 
@@ -136,7 +135,7 @@ impl Sessions {
             Client::new(ClientConfig { seed: generate_random(), origin_time, node_count, limits: self.limits })
                 .with_owner(self.connector.get_owner())
                 .with_discovery(self.connector.discovers_nodes);
-        let (sender, receiver) = mpsc::unbounded_channel();
+        let (sender, receiver) = create_command_channel();
         let (connector, last_position) = (self.connector.clone(), self.last_position.clone());
         let (publisher, watch_state) = WatchStatePublisher::new();
         spawn_driver(|reactor| Driver::new(client, connector, reactor, last_position, receiver, publisher));

@@ -11,9 +11,9 @@ use slotdb_client::{RefusalReason, Reply, WatchProgress};
 use slotdb_format::ids::{Position, RequestId};
 use slotdb_format::model::ReadResponse;
 use slotdb_format::time::{Instant, Timestamp};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 
-use super::command::Command;
+use super::command::{Command, CommandSender};
 use super::watch_state::WatchState;
 use super::{Mutex, ProcessIdentity};
 use crate::Result;
@@ -53,7 +53,7 @@ pub(crate) struct WatchReceiver {
     pub(super) process: ProcessIdentity,
     pub(super) queue: Arc<Mutex<WatchQueue>>,
     pub(super) state: watch::Receiver<WatchState>,
-    pub(super) commands: Option<mpsc::UnboundedSender<Command>>,
+    pub(super) commands: Option<CommandSender>,
 }
 
 impl WatchSender {
@@ -131,8 +131,12 @@ impl WatchQueue {
 
 impl Drop for WatchReceiver {
     fn drop(&mut self) {
-        if let Some(commands) = self.commands.as_ref().filter(|_| self.is_usable() && !self.queue.lock().is_complete) {
-            _ = commands.send(Command::CloseWatch(self.queue.clone()));
+        if !self.is_usable() {
+            // A thread of the parent may have held the queue's lock during the fork.
+            std::mem::forget(self.commands.take());
+        }
+        if let Some(commands) = self.commands.as_ref().filter(|_| !self.queue.lock().is_complete) {
+            commands.send_command(Command::CloseWatch(self.queue.clone()));
         }
     }
 }

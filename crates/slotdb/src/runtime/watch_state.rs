@@ -9,7 +9,7 @@ use slotdb_format::model::Name;
 use slotdb_format::time::Instant;
 use tokio::sync::watch;
 
-/// A greater difference between the two clocks, from one step of the driver to the next, voids the leases in flight.
+/// A greater difference between the two clocks, from one comparison to the next, voids the leases in flight.
 const MAX_CLOCK_DRIFT: Duration = Duration::from_millis(5);
 
 #[derive(Clone)]
@@ -49,7 +49,7 @@ impl WatchStatePublisher {
         (Self { sender, unfolded_tables: Vec::new(), origin, origin_time, diverged_at: Instant::default() }, receiver)
     }
 
-    /// Call it before the outputs of each step, while there is a watch.
+    /// Call it when a watch starts, and before each progress is published.
     pub fn compare_clocks(&mut self, now: Instant) {
         let previous_time = std::mem::replace(&mut self.origin_time, compute_origin_time(self.origin));
         if measure_drift(previous_time, self.origin_time) > MAX_CLOCK_DRIFT {
