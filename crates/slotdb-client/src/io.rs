@@ -6,7 +6,7 @@ use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId};
 use slotdb_format::limits::MAX_UNFOLDED_BYTES;
 use slotdb_format::model::{Consistency, Insert, Operation, Query, ReadResponse, Route, Verdict};
 use slotdb_format::time::Timestamp;
-use slotdb_format::wire::{NodeStatistics, NodeStatus, ZonalNodeStatus};
+use slotdb_format::wire::{NodeStatistics, NodeStatus, UndecodedPage, ZonalNodeStatus};
 
 use super::{ClientError, RefusalReason, WatchProgress};
 
@@ -84,6 +84,8 @@ pub enum Reply {
         response: ReadResponse,
         unfolded: Vec<Insert>,
     },
+    /// See [`super::Client::handle_undecoded_page`].
+    UndecodedPage(UndecodedPage),
     Status(Box<NodeStatus>),
     ZonalStatus(Box<ZonalNodeStatus>),
     Control(Result<slotdb_format::wire::ControlStatus, slotdb_format::wire::RequestError>),

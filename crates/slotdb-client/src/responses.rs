@@ -7,7 +7,7 @@ use slotdb_format::ids::{ConnectionId, IntentId, KeyspaceId, RequestId};
 use slotdb_format::model::{Intent, Operation, Outcome, QueryResult, ReadResponse, Route, Verdict};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{Cause, ClientResponse, CreditLimits, DenialCode, Refusal, RequestError};
+use slotdb_format::wire::{Cause, ClientResponse, CreditLimits, DenialCode, Refusal, RequestError, UndecodedPage};
 
 use super::liveness::Liveness;
 use super::pending::{Body, PendingRequest, Phase};
@@ -94,6 +94,25 @@ impl Client {
             self.link.get_liveness().into_iter().for_each(Liveness::end_transfer);
         }
         self.handle_progress(now, connection_id);
+    }
+
+    /// As [`Self::handle_response`]. If the page completes its request, the reply is [`Reply::UndecodedPage`].
+    pub fn handle_undecoded_page(
+        &mut self,
+        now: Instant,
+        connection_id: ConnectionId,
+        request_id: RequestId,
+        page: UndecodedPage,
+    ) {
+        let (output_count, result) = (self.outputs.len(), QueryResult::Page { rows: Vec::new(), remaining: None });
+        let result = Ok(ReadResponse { position: page.position, time: page.time, result });
+        self.handle_response(now, connection_id, ClientResponse::Read { request_id, result });
+        for output in self.outputs.range_mut(output_count..) {
+            if let ClientOutput::Complete { result: Ok(reply @ Reply::Read { .. }), .. } = output {
+                *reply = Reply::UndecodedPage(page);
+                return;
+            }
+        }
     }
 
     /// `silence` is the result of [`Liveness::handle_pong`].

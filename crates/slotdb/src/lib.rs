@@ -31,7 +31,7 @@ pub use slotdb_format::model::{
 pub use slotdb_format::time::Timestamp;
 pub use slotdb_format::wire::{
     AccessCounts, Cause, ClientActivity, ClientUsage, ControlStatus, DenialCode, DurationHistogram, FlowStatus,
-    JobStatistics, NodeControl, NodeRole, NodeStatistics, NodeStatus, RecentActivity, StoreOperationStatistics,
+    JobStatistics, NodeControl, NodeRole, NodeStatistics, NodeStatus, RecentActivity, RowRef, StoreOperationStatistics,
     StoredSizes, WatchStatistics, WriteLimit, WriteStages, ZonalBucketStatus, ZonalNodeStatus,
 };
 pub use slotdb_format::{limits, model};

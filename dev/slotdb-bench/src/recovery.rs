@@ -107,9 +107,9 @@ async fn scan_range(session: &Session, table: Table, range: KeyRange) -> anyhow:
     while let Some(range) = remaining.filter(|_| row_budget > 0) {
         let page = session.execute_scan(Scan { limit, ..Scan::new(table, range) }).await?;
         let page = page.with_context(|| format!("cannot read the final state of {table:?}"))?;
-        let row_bytes = page.rows.iter().map(|row| row.key.as_bytes().len() + row.value.as_bytes().len()).max();
-        limit = (PAGE_BYTES / row_bytes.unwrap_or(PAGE_BYTES)).clamp(1, (limit as usize * 8).min(MAX_PAGE_ROWS)) as u32;
-        row_budget = row_budget.saturating_sub(page.rows.len());
+        limit = (PAGE_BYTES / page.max_row_bytes.unwrap_or(PAGE_BYTES))
+            .clamp(1, (limit as usize * 8).min(MAX_PAGE_ROWS)) as u32;
+        row_budget = row_budget.saturating_sub(page.row_count);
         remaining = page.remaining;
     }
     Ok(())

@@ -9,6 +9,7 @@ mod control;
 mod credit;
 mod mirror;
 mod page;
+mod page_rows;
 mod separated;
 mod statistics;
 mod submission;
@@ -31,6 +32,7 @@ pub use credit::{
 pub use mirror::{MIRROR_SLOT_INTERVAL, MirrorProgress};
 pub use page::EncodedPage;
 pub use page::{EncodedResponse, decode_client_response};
+pub use page_rows::{RowRef, UndecodedPage};
 pub use separated::{IndexKey, SeparatedSubmission, SeparatedValue, SeparatedValues};
 pub use statistics::{
     AccessCounts, ClientActivity, ClientUsage, DurationHistogram, JobStatistics, MAX_REPORTED_WRITERS, NodeStatistics,

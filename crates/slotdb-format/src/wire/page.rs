@@ -1,23 +1,19 @@
 //! Read responses in encoded form. The bytes are those of the derived [`ClientResponse`] codec, but
 //! the rows of a page are copied from row blocks when it is encoded and share one buffer when it is decoded.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ClientResponse, RequestError};
-use crate::block::{Record, RecordRef};
-use crate::codec::{BorrowedBytes, DecodeError, append_value, decode_value, encode_value, take_value};
+use super::page_rows::decode_rows;
+use super::{ClientResponse, RequestError, UndecodedPage};
+use crate::codec::{DecodeError, append_value, decode_value, encode_value, take_value};
 use crate::ids::{Position, RequestId};
-use crate::log::StoredValue;
-use crate::model::{Key, KeyRange, QueryResult, ReadResponse, Row};
+use crate::model::{KeyRange, QueryResult, ReadResponse, Row};
 use crate::time::Timestamp;
 
 /// The variant indexes of `ClientResponse::Read`, `Result::Ok` and `QueryResult::Page`.
-const PAGE_VARIANTS: [u32; 3] = [3, 0, 1];
+pub(super) const PAGE_VARIANTS: [u32; 3] = [3, 0, 1];
 /// The variant index of `ClientResponse::WatchPage`.
 const WATCH_PAGE_VARIANT: u32 = 13;
-/// An empty key, a value tag, an empty value, a version and no expiry.
-const MIN_ROW_BYTES: usize = 5;
 
 /// The body of a frame that holds a [`ClientResponse::Read`] or a [`ClientResponse::WatchPage`].
 pub struct EncodedResponse {
@@ -38,29 +34,21 @@ pub struct EncodedPage {
 
 /// What precedes the rows in a response that holds a page.
 #[derive(Serialize, Deserialize)]
-struct PageHeader {
-    response_variant: u32,
-    request_id: RequestId,
-    result_variant: u32,
-    position: Position,
-    time: Timestamp,
-    query_variant: u32,
-    row_count: usize,
+pub(super) struct PageHeader {
+    pub response_variant: u32,
+    pub request_id: RequestId,
+    pub result_variant: u32,
+    pub position: Position,
+    pub time: Timestamp,
+    pub query_variant: u32,
+    pub row_count: usize,
 }
 
 /// Decodes the body of a frame from a node.
 pub fn decode_client_response(bytes: &[u8]) -> Result<ClientResponse, DecodeError> {
-    match postcard::take_from_bytes::<PageHeader>(bytes) {
-        Ok((header, body))
-            if [header.response_variant, header.result_variant, header.query_variant] == PAGE_VARIANTS =>
-        {
-            let body = Bytes::copy_from_slice(body);
-            let (rows, tail) = decode_rows(&body, header.row_count)?;
-            let result = QueryResult::Page { rows, remaining: decode_value(tail)? };
-            let response = ReadResponse { position: header.position, time: header.time, result };
-            Ok(ClientResponse::Read { request_id: header.request_id, result: Ok(response) })
-        }
-        _ => decode_value(bytes),
+    match UndecodedPage::from_response(bytes, |_| true) {
+        Some((request_id, page)) => Ok(ClientResponse::Read { request_id, result: Ok(page.decode()?) }),
+        None => decode_value(bytes),
     }
 }
 
@@ -155,38 +143,24 @@ impl EncodedPage {
     }
 }
 
-/// Returns the rows at the start of `buffer`, which they share, and the bytes after them.
-fn decode_rows(buffer: &Bytes, row_count: usize) -> Result<(Vec<Row>, &[u8]), DecodeError> {
-    let mut rows = Vec::with_capacity(row_count.min(buffer.len() / MIN_ROW_BYTES));
-    let mut tail = &buffer[..];
-    for _ in 0..row_count {
-        let ((key, record), rest) = take_value::<(BorrowedBytes<'_>, RecordRef<'_>)>(tail)?;
-        let Some(Record { version, value: StoredValue::Live { value, expires_at } }) = record.to_record(buffer) else {
-            return Err(DecodeError::Malformed("a row has an unknown value tag".to_owned()));
-        };
-        rows.push(Row { key: Key::from_encoded(buffer.slice_ref(key.0)), value, version, expires_at });
-        tail = rest;
-    }
-    Ok((rows, tail))
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
 
     use super::*;
-    use crate::block::RowBlock;
+    use crate::block::{Record, RowBlock};
     use crate::ids::KeyspaceId;
-    use crate::model::Value;
+    use crate::log::StoredValue;
+    use crate::model::{Key, Value};
 
     fn generate_row() -> impl Strategy<Value = Row> {
-        let parts = (vec(any::<u8>(), 0..300), vec(any::<u8>(), 0..300), any::<(bool, u64, Option<u64>)>());
-        parts.prop_map(|(key, value, (is_json, version, expires_at))| Row {
+        let parts = (vec(any::<u8>(), 0..300), vec(any::<u8>(), 0..300), any::<(bool, u64, Option<u64>)>(), 0..64);
+        parts.prop_map(|(key, value, (is_json, version, expires_at), shift)| Row {
             key: Key::from_encoded(key.into()),
             value: if is_json { Value::Json(value.into()) } else { Value::Bytes(value.into()) },
-            version: Position(version),
-            expires_at: expires_at.map(Timestamp),
+            version: Position(version >> shift),
+            expires_at: expires_at.map(|time| Timestamp(time >> shift)),
         })
     }
 
@@ -213,11 +187,15 @@ mod tests {
             }
             page.remaining = (!is_complete).then(KeyRange::all);
             let (request_id, position, time) = (RequestId(number), Position(number / 3), Timestamp(number / 999));
-            let result = QueryResult::Page { rows, remaining: page.remaining.clone() };
+            let result = QueryResult::Page { rows: rows.clone(), remaining: page.remaining.clone() };
             let expected = ClientResponse::Read { request_id, result: Ok(ReadResponse { position, time, result }) };
             let bytes = page.into_response(request_id, position, time).bytes;
             prop_assert_eq!(&bytes, &encode_value(&expected));
             prop_assert_eq!(decode_client_response(&bytes), Ok(expected));
+            let (mut visited_rows, (_, page)) = (Vec::new(), UndecodedPage::from_response(&bytes, |_| true).unwrap());
+            let response = page.visit_rows(|row| visited_rows.push(row.to_row())).unwrap();
+            let remaining = (!is_complete).then(KeyRange::all);
+            prop_assert_eq!((visited_rows, response.result), (rows, QueryResult::Page { rows: Vec::new(), remaining }));
         }
 
         #[test]

@@ -170,8 +170,11 @@ impl Database {
     }
 
     pub(super) fn execute_request(&self, request: Request) -> impl Future<Output = Completion> {
-        let timeout = Timeout { duration: self.timeout, allows_slow_download: self.allows_slow_pages };
-        self.sessions.execute_request(request, timeout)
+        self.sessions.execute_request(request, self.get_request_timeout(), false)
+    }
+
+    pub(super) fn get_request_timeout(&self) -> Timeout {
+        Timeout { duration: self.timeout, allows_slow_download: self.allows_slow_pages }
     }
 }
 

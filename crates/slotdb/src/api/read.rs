@@ -4,7 +4,7 @@ use slotdb_client::{Reply, Request};
 use slotdb_format::model::{Insert, Name, Query, QueryResult, ReadResponse};
 
 use super::{Database, create_mismatch_error};
-use crate::{Check, Condition, Conflict, Key, Position, Result, Row};
+use crate::{Check, Condition, Conflict, Key, Position, RefusalReason, Result, Row, RowRef};
 
 /// The result of reading one key. [`crate::TransactionBuilder::check_unchanged`] takes it as a check.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,6 +72,19 @@ impl Database {
     /// Runs any query. The other read methods are built on the same request.
     pub async fn query(&self, query: Query) -> Result<ReadResponse> {
         match self.execute_request(self.create_read_request(query, None)).await.result? {
+            Reply::Read { response, .. } => Ok(response),
+            _ => Err(create_mismatch_error()),
+        }
+    }
+
+    /// As [`Self::query`], but each row of a page is passed to `visit_row` and is not in the response. This takes no
+    /// allocation or reference count for a row, and so about a third of the time to decode small ones.
+    pub async fn query_rows(&self, query: Query, visit_row: impl FnMut(RowRef<'_>)) -> Result<ReadResponse> {
+        let request = self.create_read_request(query, None);
+        match self.sessions.execute_request(request, self.get_request_timeout(), true).await.result? {
+            Reply::UndecodedPage(page) => page.visit_rows(visit_row).map_err(|error| {
+                RefusalReason::Unavailable(format!("the node's response cannot be decoded: {error}").into()).into()
+            }),
             Reply::Read { response, .. } => Ok(response),
             _ => Err(create_mismatch_error()),
         }

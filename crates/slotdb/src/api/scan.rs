@@ -10,7 +10,7 @@ use slotdb_format::model::{Insert, Name, Query, QueryResult, ScanOutput, Selecti
 use tokio::time::Instant;
 
 use super::{Database, create_mismatch_error};
-use crate::runtime::{StartedRequest, Timeout};
+use crate::runtime::StartedRequest;
 use crate::{Check, Consistency, FieldFilter, InvalidInput, Key, KeyRange, Position, Result, Row, Timestamp};
 
 pub(super) const DEFAULT_PAGE_ROWS: usize = 1000;
@@ -252,8 +252,7 @@ impl Pages {
         let is_first_page = self.unfolded.replace(unfolded).is_none();
         self.database.consistency = Consistency::AtPosition(response.position);
         if let Some(rest) = self.scan.as_ref().filter(|_| !is_first_page || self.whole_range.is_some()) {
-            let timeout =
-                Timeout { duration: self.database.timeout, allows_slow_download: self.database.allows_slow_pages };
+            let timeout = self.database.get_request_timeout();
             self.read_ahead = self.database.sessions.try_start_request(self.create_request(rest), timeout);
         }
         Ok(Some(Page {

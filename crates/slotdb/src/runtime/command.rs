@@ -19,8 +19,21 @@ const RETAINED_COMMAND_COUNT: usize = 1024;
 
 #[allow(clippy::large_enum_variant, reason = "`Close` is sent once, and a box would add an allocation to each request")]
 pub(super) enum Command {
-    Start { request: Request, start: Instant, timeout: Timeout, responder: oneshot::Sender<Completion> },
-    OpenWatch { request: Request, start: Instant, timeout: Duration, options: PushOptions, sender: WatchSender },
+    /// With `defers_decoding`, the reply with a page is [`Reply::UndecodedPage`].
+    Start {
+        request: Request,
+        start: Instant,
+        timeout: Timeout,
+        defers_decoding: bool,
+        responder: oneshot::Sender<Completion>,
+    },
+    OpenWatch {
+        request: Request,
+        start: Instant,
+        timeout: Duration,
+        options: PushOptions,
+        sender: WatchSender,
+    },
     CloseWatch(Arc<Mutex<WatchQueue>>),
     Close,
 }

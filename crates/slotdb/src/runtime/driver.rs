@@ -12,13 +12,14 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use slotdb_client::{Client, ClientOutput, CloseReason, RefusalReason, SequentialMap};
+use slotdb_format::codec::DecodeError;
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{ConnectionId, DatabaseId, IntentId, Position, RequestId};
 use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::model::InvalidInput;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::v3::ClientAdapter;
-use slotdb_format::wire::{ClientRequest, ClientResponse, decode_client_response};
+use slotdb_format::wire::{ClientRequest, ClientResponse, UndecodedPage, decode_client_response};
 use slotdb_net::{Connection, FrameReader, FrameWriter, NetError};
 use tokio::sync::oneshot;
 
@@ -47,7 +48,7 @@ pub(super) struct Driver {
     commands: CommandReceiver,
     command_buffer: VecDeque<Command>,
     /// By request id.
-    responders: SequentialMap<(Option<IntentId>, oneshot::Sender<Completion>)>,
+    responders: SequentialMap<Responder>,
     watch_senders: HashMap<RequestId, WatchSender>,
     watch_state: WatchStatePublisher,
     /// Several exist while the client moves to another node, or tries learned ones.
@@ -63,6 +64,18 @@ pub(super) struct Driver {
     origin: tokio::time::Instant,
     timer: Timer,
     is_closed: bool,
+}
+
+struct Responder {
+    intent_id: Option<IntentId>,
+    /// See [`Command::Start`].
+    defers_decoding: bool,
+    sender: oneshot::Sender<Completion>,
+}
+
+enum Response {
+    Decoded(ClientResponse),
+    Page(RequestId, UndecodedPage),
 }
 
 struct Socket {
@@ -204,20 +217,32 @@ impl Driver {
         adapter: Option<&ClientAdapter>,
     ) -> Result<(), NetError> {
         self.client.handle_progress(now, connection_id);
-        let decode_body = |body: &[u8]| match adapter {
-            Some(adapter) => adapter.decode_response(body),
-            None => decode_client_response(body),
-        };
-        while let Some(mut response) = reader.decode_buffered_with(decode_body)? {
-            if let ClientResponse::Nodes(addresses) = &mut response {
-                addresses.retain(|address| self.connector.is_new_address(address));
+        while let Some(response) = reader.decode_buffered_with(|body| self.decode_response(body, adapter))? {
+            match response {
+                Response::Page(request_id, page) => {
+                    self.client.handle_undecoded_page(now, connection_id, request_id, page);
+                }
+                Response::Decoded(mut response) => {
+                    if let ClientResponse::Nodes(addresses) = &mut response {
+                        addresses.retain(|address| self.connector.is_new_address(address));
+                    }
+                    self.client.handle_response(now, connection_id, response);
+                }
             }
-            self.client.handle_response(now, connection_id, response);
         }
         if reader.has_partial_frame() {
             self.client.handle_partial_response(now);
         }
         Ok(())
+    }
+
+    fn decode_response(&self, body: &[u8], adapter: Option<&ClientAdapter>) -> Result<Response, DecodeError> {
+        let defers_decoding = |id: RequestId| self.responders.get(id.0).is_some_and(|entry| entry.defers_decoding);
+        match (UndecodedPage::from_response(body, defers_decoding), adapter) {
+            (Some((request_id, page)), _) => Ok(Response::Page(request_id, page)),
+            (None, Some(adapter)) => adapter.decode_response(body).map(Response::Decoded),
+            (None, None) => decode_client_response(body).map(Response::Decoded),
+        }
     }
 
     /// Refuses the waiting requests during a conflict.
@@ -299,13 +324,15 @@ impl Driver {
         for _ in 0..MAX_COMMANDS_PER_STEP {
             let Some(command) = self.command_buffer.pop_front() else { break };
             match command {
-                Command::Start { request, start, timeout, responder } if !self.is_closed => {
+                Command::Start { request, start, timeout, defers_decoding, responder } if !self.is_closed => {
                     match self.client.start_request(self.convert_instant(start), request, timeout.duration) {
                         Ok(started) => {
                             if timeout.allows_slow_download {
                                 self.client.allow_slow_download(started.request_id);
                             }
-                            self.responders.push(started.request_id.0, (started.intent_id, responder));
+                            let responder =
+                                Responder { intent_id: started.intent_id, defers_decoding, sender: responder };
+                            self.responders.push(started.request_id.0, responder);
                         }
                         Err(error) => _ = responder.send(Completion { intent_id: None, result: Err(error) }),
                     }
@@ -361,8 +388,8 @@ impl Driver {
                     }
                 }
                 ClientOutput::Complete { request_id, result } => {
-                    if let Some((intent_id, responder)) = self.responders.remove(request_id.0) {
-                        _ = responder.send(Completion { intent_id, result });
+                    if let Some(Responder { intent_id, sender, .. }) = self.responders.remove(request_id.0) {
+                        _ = sender.send(Completion { intent_id, result });
                     } else if let Some(sender) = self.watch_senders.remove(&request_id) {
                         sender.send_event(WatchEvent::Complete(result));
                     }
@@ -375,7 +402,10 @@ impl Driver {
                     self.watch_state.publish_progress(progress, is_periodic);
                 }
                 ClientOutput::Reissued { request_id, intent_id } => {
-                    self.responders.get_mut(request_id.0).into_iter().for_each(|entry| entry.0 = Some(intent_id));
+                    self.responders
+                        .get_mut(request_id.0)
+                        .into_iter()
+                        .for_each(|entry| entry.intent_id = Some(intent_id));
                 }
                 ClientOutput::Folded { .. } => {}
             }

@@ -62,10 +62,11 @@ impl Sessions {
     }
 
     /// If the future is dropped, a request that has reached the driver continues and its result is discarded.
-    pub async fn execute_request(&self, request: Request, timeout: Timeout) -> Completion {
+    /// See [`Command::Start`] for `defers_decoding`.
+    pub async fn execute_request(&self, request: Request, timeout: Timeout, defers_decoding: bool) -> Completion {
         let (start, (responder, receiver)) = (Instant::now(), oneshot::channel());
         if let Some(commands) = &self.get_session().commands
-            && commands.send_command(Command::Start { request, start, timeout, responder })
+            && commands.send_command(Command::Start { request, start, timeout, defers_decoding, responder })
         {
             // Under Tokio's budget, a task that joins N requests would poll all of them for every 128 that advance.
             // The driver answers every request that it starts, even when it is dropped.
@@ -81,8 +82,12 @@ impl Sessions {
     /// Starts a request without waiting. Returns `None` if the client is closed.
     pub fn try_start_request(&self, request: Request, timeout: Timeout) -> Option<StartedRequest> {
         let (session, (responder, receiver)) = (self.get_session(), oneshot::channel());
-        let command = Command::Start { request, start: Instant::now(), timeout, responder };
-        session.commands.as_ref()?.send_command(command).then_some(StartedRequest { process: session.process, receiver })
+        let command = Command::Start { request, start: Instant::now(), timeout, defers_decoding: false, responder };
+        session
+            .commands
+            .as_ref()?
+            .send_command(command)
+            .then_some(StartedRequest { process: session.process, receiver })
     }
 
     /// Starts a read of changes, whose pages the node pushes. Its `timeout` ends with the first page.

@@ -203,6 +203,7 @@ pub struct RowsDigest {
 
 impl RowsDigest {
     /// `value_hash` is the XXH3-64 of the row's value.
+    #[inline]
     pub fn from_row(key: &[u8], value_hash: u64, version: Position, expires_at: Option<Timestamp>) -> Self {
         let metadata = version.0.rotate_left(42) ^ expires_at.map_or(0, |time| time.0);
         Self { row_count: 1, hash: xxh3_64_with_seed(key, value_hash ^ metadata) }
@@ -216,6 +217,7 @@ impl RowsDigest {
 }
 
 impl std::ops::AddAssign for RowsDigest {
+    #[inline]
     fn add_assign(&mut self, other: Self) {
         self.row_count += other.row_count;
         self.hash = self.hash.wrapping_add(other.hash);

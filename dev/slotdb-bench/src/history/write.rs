@@ -34,6 +34,7 @@ impl Table {
     pub const INDEXES: [Self; 2] = [Self::CustomerIndex, Self::ReferenceIndex];
 
     /// The name of an index, which is also its field. `None` for a table.
+    #[inline]
     pub fn get_index_name(self) -> Option<&'static str> {
         match self {
             Self::CustomerIndex => Some("customer_id"),

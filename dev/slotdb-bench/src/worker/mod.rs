@@ -8,6 +8,7 @@ mod external;
 mod fleet;
 mod hold_check;
 mod load;
+mod page_summary;
 mod session;
 mod stored_rows;
 mod target;

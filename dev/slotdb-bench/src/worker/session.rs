@@ -13,11 +13,11 @@ use slotdb_format::model::{
     Consistency, KeyRange, Mutation, MutationKind, Name, Operation, Outcome, Query, QueryResult, Route, Row,
     TableOptions, Transaction, Value,
 };
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::page_summary::PageSummary;
 use super::{HoldCheck, LoadArgs};
 use crate::history::{
-    BALANCE_FIELD, ClientInfo, Clock, Event, FrameFileWriter, Page, ReadKind, ReadRecord, ReadResult, RowsDigest,
+    BALANCE_FIELD, ClientInfo, Clock, Event, FrameFileWriter, Page, ReadKind, ReadRecord, ReadResult,
     STADIUM_ROW_COUNT, Table, TableNames, Timing, UnixMicros, Write, WriteRecord, WriteResult, create_history_file,
     parse_integer_field,
 };
@@ -42,7 +42,10 @@ impl Scan {
 }
 
 pub struct ScanPage {
+    /// Empty unless the table is that of the accounts.
     pub rows: Vec<Row>,
+    pub row_count: usize,
+    pub max_row_bytes: Option<usize>,
     pub remaining: Option<KeyRange>,
 }
 
@@ -196,7 +199,8 @@ impl Session {
             (true, None) => &self.database,
             (false, _) => &self.local_database,
         };
-        let response = database.query(query).await;
+        let mut summary = PageSummary::new(table, is_reverse);
+        let response = database.query_rows(query, |row| summary.add_row(row)).await;
         let timing =
             Timing { scheduled_at: scheduled_at.unwrap_or(started_at), started_at, completed_at: self.clock.now() };
         let record_result = |result| {
@@ -213,27 +217,21 @@ impl Session {
             Err(error @ Error::Refused(_)) => return record_result(ReadResult::Failed).map(|()| Err(error)),
             Err(error) => bail!("a scan of {table:?} failed: {error}"),
         };
-        let QueryResult::Page { mut rows, remaining } = response.result else { bail!("a scan returned no page") };
+        let QueryResult::Page { remaining, .. } = response.result else { bail!("a scan returned no page") };
         match &remaining {
             Some(remaining) if is_reverse => range.start = remaining.end.clone(),
             Some(remaining) => range.end = remaining.start.clone(),
             None => {}
         }
+        let PageSummary { digest, is_sorted, max_row_bytes, mut rows, .. } = summary;
         if is_reverse {
             rows.reverse();
         }
-        let digests = rows.iter().map(|row| {
-            RowsDigest::from_row(row.key.as_bytes(), xxh3_64(row.value.as_bytes()), row.version, row.expires_at)
-        });
-        let is_sorted = match table.get_index_name() {
-            Some(_) => rows.iter().map(|row| table.create_sort_key(&row.key)).is_sorted_by(|left, right| left < right),
-            None => rows.is_sorted_by(|left, right| left.key < right.key),
-        };
         let has_all_accounts = table == Table::Accounts && range == KeyRange::all() && !rows.is_empty();
         let balance_total = has_all_accounts.then(|| rows.iter().map(get_balance).sum());
-        let (position, digest) = (response.position, digests.sum());
+        let position = response.position;
         record_result(ReadResult::Page(Page { table, range, is_strong, position, digest, is_sorted, balance_total }))?;
-        Ok(Ok(ScanPage { rows, remaining }))
+        Ok(Ok(ScanPage { rows, row_count: digest.row_count as usize, max_row_bytes, remaining }))
     }
 
     /// Reads an order that was acknowledged to this client, or one of `--stored-rows` if `is_stored`.
