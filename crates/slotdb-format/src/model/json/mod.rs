@@ -9,6 +9,7 @@ mod document;
 mod edit;
 mod object;
 mod prefilter;
+mod recognizer;
 mod tokens;
 mod validation;
 

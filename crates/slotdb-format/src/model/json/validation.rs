@@ -1,12 +1,13 @@
 //! Accepts only JSON that the evaluator, `serde_json`, Python's `json` and `JSON.parse` all decode.
 //!
-//! One pass decodes every string and number without keeping it. The tokens are examined only to name
-//! the cause of a failure, or if that pass cannot tell zero from a number with too long an exponent.
+//! For a text that is not a common one, one pass decodes every string and number without keeping it. The tokens are
+//! examined only to name the cause of a failure, or if that pass cannot tell zero from a number with too long an exponent.
 
 use std::fmt;
 
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 
+use super::recognizer::is_common_json;
 use super::tokens::iter_tokens;
 use crate::limits::MAX_JSON_DEPTH;
 use crate::model::{Decimal, InvalidInput};
@@ -14,6 +15,10 @@ use crate::model::{Decimal, InvalidInput};
 /// Checks the UTF-8 encoding, the syntax, the nesting depth, string escapes and the range of numbers.
 pub fn validate_text(bytes: &[u8]) -> Result<(), InvalidInput> {
     let text = decode_text(bytes)?;
+    if is_common_json(text) { Ok(()) } else { validate_with_parser(text) }
+}
+
+pub(super) fn validate_with_parser(text: &str) -> Result<(), InvalidInput> {
     let create_syntax_error = |error: serde_json::Error| InvalidInput(format!("invalid JSON: {error}"));
     let mut deserializer = serde_json::Deserializer::from_str(text);
     let result = DecodingPass { remaining_depth: MAX_JSON_DEPTH }.deserialize(&mut deserializer);
