@@ -1,15 +1,15 @@
 //! Issues a worker's requests at their scheduled times, whether or not earlier ones have completed.
 
 use std::cell::RefCell;
-use std::pin::pin;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use rand::RngExt;
+use rand::rngs::SmallRng;
 use slotdb_format::model::KeyRange;
 use slotdb_net::PreciseTimer;
 
 use super::session::{Scan, Session, get_balance};
+use super::tasks::TaskSpawner;
 use super::{LoadArgs, ReadConsistency, Role, TransactionKind};
 use crate::history::{ACCOUNT_COUNT, BestAvailable, ReadKind, Schedule, Table, UnixMicros, Write, WriteResult};
 use crate::workload::{Action, CHECKOUT_TTL_MS, FollowUp, Hold, Order, Seats, Workload};
@@ -35,12 +35,12 @@ pub struct Load<'a> {
     pub acknowledged_orders: RefCell<Vec<(Order, usize)>>,
 }
 
-impl Load<'_> {
-    /// Returns when every request has completed. The client's queue limit bounds those in flight.
-    pub async fn run_workload(&self, workload: Workload) -> anyhow::Result<()> {
+impl Load<'static> {
+    /// Returns when every request has started. The client's queue limit bounds those in flight.
+    pub async fn start_requests(&'static self, workload: Workload, spawner: TaskSpawner) -> anyhow::Result<()> {
         // Tokio's timer rounds up to 1 ms, which would be added to every latency.
         let (clock, mut timer) = (self.sessions[0].clock, PreciseTimer::create());
-        let mut in_flight = FuturesUnordered::new();
+        let mut random: SmallRng = rand::make_rng();
         let resolution_us = (u64::from(self.args.timer_resolution_ms) * 1000).max(1);
         // Workers do not wake in step.
         let phase_us = rand::random_range(0..resolution_us);
@@ -57,25 +57,18 @@ impl Load<'_> {
             let is_behind = scheduled_at <= due_until;
             if !is_behind || burst_length == MAX_BURST_LENGTH {
                 let wake_at = UnixMicros((scheduled_at.0 + phase_us).next_multiple_of(resolution_us) - phase_us);
-                let mut wait = pin!(async {
-                    while clock.now() < scheduled_at {
-                        timer.sleep(wake_at - clock.now()).await;
-                    }
-                    if is_behind {
-                        tokio::task::yield_now().await;
-                    }
-                });
-                loop {
-                    tokio::select! {
-                        biased;
-                        Some(result) = in_flight.next() => result?,
-                        () = &mut wait => break,
-                    }
+                let mut now = clock.now();
+                while now < scheduled_at {
+                    timer.sleep(wake_at - now).await;
+                    now = clock.now();
                 }
-                (due_until, burst_length) = (clock.now(), 0);
+                if is_behind {
+                    tokio::task::yield_now().await;
+                }
+                (due_until, burst_length) = (now, 0);
             }
             burst_length += 1;
-            let session_index = rand::random_range(0..self.sessions.len());
+            let session_index = random.random_range(0..self.sessions.len());
             let client = Client {
                 load: self,
                 session_index,
@@ -88,10 +81,7 @@ impl Load<'_> {
                 continue;
             }
             let execution = async move { client.execute_action(request.action, scheduled_at).await };
-            if self.args.blocking { execution.await? } else { in_flight.push(execution) }
-        }
-        while let Some(result) = in_flight.next().await {
-            result?;
+            if self.args.blocking { execution.await? } else { spawner.spawn_task(execution) }
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ mod page_summary;
 mod session;
 mod stored_rows;
 mod target;
+mod tasks;
 mod watches;
 
 use std::path::PathBuf;
@@ -93,16 +94,17 @@ pub async fn prepare_database(session: &Session, args: &LoadArgs) -> anyhow::Res
 
 /// The body of a worker process. It has one thread, unless it embeds a node.
 pub fn run_worker_process() -> anyhow::Result<()> {
-    let config: WorkerConfig = read_message()?;
+    // The tasks borrow it and the sessions until the process exits.
+    let config: &WorkerConfig = Box::leak(Box::new(read_message()?));
     if !matches!(config.target, Target::Embedded { .. }) {
         lower_priority()?;
     }
     if config.load.idle_scheduling && config.role == Role::Buyer {
         set_idle_scheduling().context("cannot apply --idle-scheduling")?;
     }
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::LocalRuntime::new()?;
     if let Some(command_line) = config.load.worker_command.as_ref().filter(|_| config.role == Role::Buyer) {
-        return runtime.block_on(external::run_external_buyer(command_line, &config));
+        return runtime.block_on(external::run_external_buyer(command_line, config));
     }
     let route = config.load.import_route.filter(|_| config.role == Role::Importer).unwrap_or(config.load.route);
     let open_database = || config.target.open_database(route.into(), config.load.get_timeout());
@@ -117,7 +119,7 @@ pub fn run_worker_process() -> anyhow::Result<()> {
         futures::stream::iter(0..connection_count).then(|_| open_database()).try_collect::<Vec<_>>().await
     };
     if config.role == Role::Buyer && config.load.stored_rows > 0 {
-        runtime.block_on(stored_rows::load_stored_rows(&config))?;
+        runtime.block_on(stored_rows::load_stored_rows(config))?;
     }
     let databases = (!is_embedded).then(|| runtime.block_on(open_databases())).transpose()?;
     println!("ready");
@@ -138,8 +140,8 @@ pub fn run_worker_process() -> anyhow::Result<()> {
         if is_embedded {
             prepare_database(&session, &config.load).await?;
         }
-        let sessions: Vec<Session> = databases.into_iter().map(|database| session.with_database(database)).collect();
-        tokio::try_join!(run_role(&sessions, &config, schedule), record_node_address(&session, &config, schedule))?;
+        let sessions = Vec::from_iter(databases.into_iter().map(|database| session.with_database(database))).leak();
+        tokio::try_join!(run_role(sessions, config, schedule), record_node_address(&session, config, schedule))?;
         session.finish()?;
         println!("done");
         if is_embedded {
@@ -177,7 +179,11 @@ fn set_idle_scheduling() -> std::io::Result<()> {
     Err(std::io::ErrorKind::Unsupported.into())
 }
 
-async fn run_role(sessions: &[Session], config: &WorkerConfig, schedule: Schedule) -> anyhow::Result<()> {
+async fn run_role(
+    sessions: &'static [Session],
+    config: &'static WorkerConfig,
+    schedule: Schedule,
+) -> anyhow::Result<()> {
     let args = &config.load;
     let workload_args = match config.role {
         Role::Observer => return observe_positions(&sessions[0], schedule).await,
@@ -198,8 +204,11 @@ async fn run_role(sessions: &[Session], config: &WorkerConfig, schedule: Schedul
         },
     };
     let load = load::Load { sessions, args, schedule, role: config.role, acknowledged_orders: Default::default() };
-    let workload = Workload::new(&workload_args, config.index, config.role_count);
-    tokio::try_join!(load.run_workload(workload), watches::run_watches(sessions, config, schedule)).map(drop)
+    let (load, workload) =
+        (&*Box::leak(Box::new(load)), Workload::new(&workload_args, config.index, config.role_count));
+    let requests = tasks::run_tasks(|spawner| load.start_requests(workload, spawner));
+    let watches = tasks::run_tasks(|spawner| watches::start_watches(sessions, config, schedule, spawner));
+    tokio::try_join!(requests, watches).map(drop)
 }
 
 /// Polls for the latest position with a `local` read that returns no row.

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, TryStreamExt};
+use futures::FutureExt;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use slotdb::{ChangeKind, Error};
@@ -13,6 +12,7 @@ use slotdb_format::model::Key;
 use slotdb_format::time::Timestamp;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::tasks::TaskSpawner;
 use super::{OBSERVER_GRACE_PERIOD, Role, Session, Target, WorkerConfig};
 use crate::history::{Delivery, Event, RowsDigest, Schedule, Table, TableNames, WatchRecord};
 use crate::workload::{Workload, WorkloadArgs};
@@ -20,8 +20,13 @@ use crate::workload::{Workload, WorkloadArgs};
 const DELIVERIES_PER_RECORD: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Runs this worker's share of `--watch-count` and `--http-watch-count`.
-pub async fn run_watches(sessions: &[Session], config: &WorkerConfig, schedule: Schedule) -> anyhow::Result<()> {
+/// Starts this worker's share of `--watch-count` and `--http-watch-count`.
+pub async fn start_watches(
+    sessions: &'static [Session],
+    config: &'static WorkerConfig,
+    schedule: Schedule,
+    spawner: TaskSpawner,
+) -> anyhow::Result<()> {
     let args = &config.load;
     let indexes = config.select_share(args.watch_count + args.http_watch_count);
     if config.role != Role::Buyer || indexes.len() == 0 {
@@ -32,22 +37,22 @@ pub async fn run_watches(sessions: &[Session], config: &WorkerConfig, schedule: 
     let workload_args = WorkloadArgs { seed: !args.workload.seed, ..args.workload.clone() };
     let mut workload = Workload::new(&workload_args, config.index, config.role_count);
     let after = sessions[0].get_node_position().await?;
-    let watches = indexes.zip(sessions.iter().cycle()).map(|(index, session)| {
-        let (event_id, http) = (workload.choose_seats().event_id, http.as_ref().filter(|_| index >= args.watch_count));
+    for (index, session) in indexes.zip(sessions.iter().cycle()) {
+        let (event_id, http) = (workload.choose_seats().event_id, http.clone().filter(|_| index >= args.watch_count));
         let record = WatchRecord { event_id, is_http: http.is_some(), after, end: after, ..Default::default() };
-        let (mut watch, table) = (Watch { session, record }, &table);
-        async move {
+        let (mut watch, table) = (Watch { session, record }, table.clone());
+        spawner.spawn_task(async move {
             let timeout = schedule.end + OBSERVER_GRACE_PERIOD - session.clock.now();
-            let follow = match http {
-                Some(http) => watch.follow_http(http, &config.http_urls, table).boxed_local(),
+            let follow = match &http {
+                Some(http) => watch.follow_http(http, &config.http_urls, &table).boxed_local(),
                 None => watch.follow_native().boxed_local(),
             };
             tokio::time::timeout(timeout, follow).await.unwrap_or(Ok(()))?;
             watch.record.closed_at = Some(session.clock.now());
             session.record_event(Event::Watch(watch.record))
-        }
-    });
-    watches.collect::<FuturesUnordered<_>>().try_collect().await
+        });
+    }
+    Ok(())
 }
 
 fn create_http_client(target: &Target) -> anyhow::Result<reqwest::Client> {
