@@ -78,7 +78,7 @@ impl Database {
     }
 
     /// As [`Self::query`], but each row of a page is passed to `visit_row` and is not in the response. This takes no
-    /// allocation or reference count for a row, and so about a third of the time to decode small ones.
+    /// allocation or reference count for a row.
     pub async fn query_rows(&self, query: Query, visit_row: impl FnMut(RowRef<'_>)) -> Result<ReadResponse> {
         let request = self.create_read_request(query, None);
         match self.sessions.execute_request(request, self.get_request_timeout(), true).await.result? {

@@ -47,6 +47,33 @@ async fn pages_stay_on_one_snapshot_in_every_order() {
 }
 
 #[tokio::test]
+async fn visited_rows_are_those_of_the_query_also_in_a_burst() {
+    let cluster = Cluster::start(1).await;
+    let database = &cluster.database;
+    put_rows(database, 0..25).await;
+    let create_query = |limit| Query::Scan {
+        table: "rows".into(),
+        index: None,
+        range: KeyRange::all(),
+        is_reverse: true,
+        limit,
+        selection: None,
+    };
+    let compare_pages = async |limit| {
+        let mut rows = Vec::new();
+        let visit = database.query_rows(create_query(limit), |row| rows.push(row.to_row()));
+        let (visited, expected) = tokio::try_join!(visit, database.query(create_query(limit))).unwrap();
+        let QueryResult::Page { rows: unvisited_rows, remaining } = visited.result else { panic!("{visited:?}") };
+        assert_eq!((rows.len(), unvisited_rows), (limit.min(25) as usize, Vec::new()));
+        assert_eq!(QueryResult::Page { rows, remaining }, expected.result);
+    };
+    // The driver needs several steps for this many commands.
+    futures::future::join_all((0..1500).map(|index| compare_pages(1 + index % 30))).await;
+    let tables = database.query_rows(Query::Tables, |row| panic!("{row:?}")).await.unwrap();
+    assert!(matches!(tables.result, QueryResult::Tables(_)));
+}
+
+#[tokio::test]
 async fn page_check_covers_only_what_the_page_read() {
     let cluster = Cluster::start(1).await;
     let database = &cluster.database;

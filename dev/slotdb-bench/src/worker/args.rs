@@ -66,6 +66,11 @@ pub struct LoadArgs {
     // saturation, where it gains about 10% of throughput; see journal/sequencer-throughput.md.
     #[arg(long)]
     pub idle_scheduling: bool,
+    /// Run the workers only on the last N cores (Linux). Their wait counts as latency.
+    // Off by default, since the right number depends on the machine. Turn it on when the workers and the nodes together
+    // saturate it: a worker then handles more events for each wake-up; see journal/client-cpu.md.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub worker_cores: Option<u16>,
     /// Shell command of a program that sends each worker's orders and holds through another client,
     /// such as "python bindings/python/benchmarks/onsale_worker.py".
     #[arg(long, value_name = "COMMAND", conflicts_with_all = ["transactions", "idempotency_keys", "blocking", "read_rate", "connections", "watch_count", "http_watch_count", "stored_rows", "json_orders", "order_indexes", "order_idempotency_keys"])]

@@ -9,6 +9,7 @@ use futures::stream::FuturesUnordered;
 use serde::Serialize;
 use slotdb_testkit::{ChildProcess, create_command, get_running_binary};
 
+use super::process_setup::configure_address_space;
 use super::{LoadArgs, Role, Target, WorkerConfig};
 use crate::history::{Clock, Schedule, UnixMicros};
 
@@ -73,8 +74,8 @@ impl Fleet {
             let first_index = processes.len();
             for config in batch {
                 let mut command = create_command(&get_running_binary()?);
-                // Huge pages would multiply the memory of a process this small.
-                command.args(["bench", subcommand]).env("MIMALLOC_ALLOW_THP", "0");
+                command.args(["bench", subcommand]);
+                configure_address_space(&mut command, load);
                 let mut process = ChildProcess::spawn(format!("worker {}", processes.len()), command)?;
                 process.send_message(config).await?;
                 processes.push(process);

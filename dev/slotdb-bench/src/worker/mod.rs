@@ -9,6 +9,7 @@ mod fleet;
 mod hold_check;
 mod load;
 mod page_summary;
+mod process_setup;
 mod session;
 mod stored_rows;
 mod target;
@@ -27,6 +28,7 @@ use slotdb_format::model::{KeyRange, Operation};
 pub use self::hold_check::HoldCheck;
 pub use args::{LoadArgs, ReadConsistency, RouteName, TransactionKind};
 pub use fleet::{Fleet, FleetOptions};
+pub use process_setup::lower_priority;
 pub use session::{Scan, Session};
 pub use target::Target;
 
@@ -39,7 +41,6 @@ const OBSERVER_INTERVAL: Duration = Duration::from_millis(2);
 /// How long observers and watches outlast the load, to see its last writes.
 const OBSERVER_GRACE_PERIOD: Duration = Duration::from_millis(1200);
 const NODE_ADDRESS_LEAD_TIME: Duration = Duration::from_millis(300);
-const WORKER_NICE_LEVEL: i32 = 15;
 const RETAINED_HISTORY_MS: u64 = 24 * 3_600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,7 +101,10 @@ pub fn run_worker_process() -> anyhow::Result<()> {
         lower_priority()?;
     }
     if config.load.idle_scheduling && config.role == Role::Buyer {
-        set_idle_scheduling().context("cannot apply --idle-scheduling")?;
+        process_setup::set_idle_scheduling().context("cannot apply --idle-scheduling")?;
+    }
+    if let Some(core_count) = config.load.worker_cores.filter(|_| config.role == Role::Buyer) {
+        process_setup::restrict_to_last_cores(core_count.into()).context("cannot apply --worker-cores")?;
     }
     let runtime = tokio::runtime::LocalRuntime::new()?;
     if let Some(command_line) = config.load.worker_command.as_ref().filter(|_| config.role == Role::Buyer) {
@@ -157,26 +161,6 @@ pub fn run_worker_process() -> anyhow::Result<()> {
 pub fn read_message<T: DeserializeOwned>() -> anyhow::Result<T> {
     let line = std::io::stdin().lines().next().context("the parent process closed standard input")??;
     Ok(serde_json::from_str(&line)?)
-}
-
-/// Without this, thousands of workers that share a machine with the nodes each get as much CPU time
-/// as the thread that sequences all their writes. Their own delay still counts as latency.
-pub fn lower_priority() -> std::io::Result<()> {
-    let level = rustix::process::getpriority_process(None)?;
-    Ok(rustix::process::setpriority_process(None, level.max(WORKER_NICE_LEVEL))?)
-}
-
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
-fn set_idle_scheduling() -> std::io::Result<()> {
-    // SAFETY: `sched_param` holds only integers, and the call only reads it.
-    let result = unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
-    if result == 0 { Ok(()) } else { Err(std::io::Error::last_os_error()) }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn set_idle_scheduling() -> std::io::Result<()> {
-    Err(std::io::ErrorKind::Unsupported.into())
 }
 
 async fn run_role(
