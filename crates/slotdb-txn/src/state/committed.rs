@@ -16,7 +16,7 @@ use slotdb_lsm::segments::{NoSegments, SegmentReader};
 use super::snapshot::LayerStack;
 use crate::keyspace::CONFLICTS;
 use crate::load::{Deferred, Loader, ValueNeed};
-use crate::state::view::KeyWatches;
+use crate::state::view::{KeyWatches, LogTimes};
 use crate::writers::WriterRecords;
 use crate::{Catalog, Checkpoint, IntentStatus, LoadRequest, LoadedRecords, SealedLayer, Snapshot, StateView};
 
@@ -57,7 +57,7 @@ impl State {
                 head: Snapshot { stack, catalog, position, time },
                 sealed_layers: VecDeque::new(),
                 retired_layers: VecDeque::new(),
-                times: [(position, time)].into(),
+                times: LogTimes::new(position, time),
                 key_watches: KeyWatches::default(),
             },
             sealed_bytes: 0,
@@ -148,8 +148,7 @@ impl State {
             }
         }
         (self.view.head.position, self.view.head.time) = (batch.get_last_position(), batch.time);
-        self.view.times.pop_back_if(|(_, time)| *time == batch.time);
-        self.view.times.push_back((self.view.head.position, batch.time));
+        self.view.times.record_batch(self.view.head.position, batch.time);
     }
 
     /// Ends the current layer, unless it has no positions. `cursor.head.position` is the state's position.
@@ -192,7 +191,7 @@ impl State {
         self.writers.evict_idle(position.min(unsealed_layer.start_position), self.view.head.time);
         let previous_stack = self.replace_stack(checkpoint, unsealed_layer);
         let history_start = self.view.get_history_start();
-        self.view.times.drain(..self.view.times.partition_point(|(last, _)| *last < history_start));
+        self.view.times.remove_most_before(history_start);
         let released_catalogs = Vec::from_iter(self.catalogs.drain(..self.find_catalog_index(position)));
         Box::new((previous_stack, released_layers, released_catalogs))
     }
@@ -223,8 +222,7 @@ impl State {
 
     /// The last position whose log time is at most `time`; `None` if it is before the checkpoint.
     pub fn find_position_at(&self, time: Timestamp) -> Option<Position> {
-        let index = self.view.times.partition_point(|(_, batch_time)| *batch_time <= time).checked_sub(1)?;
-        Some(self.view.times[index].0).filter(|position| *position >= self.get_checkpoint().get_position())
+        self.view.times.find_position_at(time).filter(|position| *position >= self.get_checkpoint().get_position())
     }
 
     pub fn get_intent_status(

@@ -1,6 +1,7 @@
 //! The committed state at one position, with the recent history that range checks need.
 
 mod key_watch;
+mod log_times;
 mod range_watch;
 mod watch_list;
 
@@ -12,6 +13,7 @@ use slotdb_format::time::Timestamp;
 use slotdb_lsm::Layer;
 
 pub(crate) use self::key_watch::KeyWatch;
+pub(crate) use self::log_times::LogTimes;
 pub(crate) use self::range_watch::RangeWatch;
 pub(crate) use self::watch_list::KeyWatches;
 use crate::{Checkpoint, SealedLayer, Snapshot};
@@ -24,8 +26,8 @@ pub struct StateView {
     pub(crate) sealed_layers: VecDeque<Arc<SealedLayer>>,
     /// Layers that the checkpoint covers, oldest first.
     pub(crate) retired_layers: VecDeque<Arc<SealedLayer>>,
-    /// Each log time with its last position, from the start of the oldest layer on.
-    pub(crate) times: VecDeque<(Position, Timestamp)>,
+    /// From the start of the oldest layer on.
+    pub(crate) times: LogTimes,
     pub(crate) key_watches: KeyWatches,
 }
 
@@ -46,8 +48,7 @@ impl StateView {
 
     /// The log time at `position`, which is at least the history start; past the state, its latest time.
     pub(crate) fn get_time_at(&self, position: Position) -> Timestamp {
-        let index = self.times.partition_point(|(last, _)| *last < position);
-        self.times.get(index).map_or(self.head.time, |(_, time)| *time)
+        self.times.find_time_at(position).unwrap_or(self.head.time)
     }
 
     pub(crate) fn get_unsealed_layer(&self) -> &Arc<Layer> {
