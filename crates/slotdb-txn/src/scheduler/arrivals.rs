@@ -29,6 +29,7 @@ struct StageBasis {
     position: Position,
     /// The log time of the stage's batch, if a worker evaluates its submissions.
     time: Option<Timestamp>,
+    byte_count: usize,
 }
 
 pub(super) struct Arrivals {
@@ -83,6 +84,11 @@ impl Arrivals {
         self.stages.iter().map(|(basis, _)| basis.time)
     }
 
+    /// The size of the stages that workers evaluate at `time`.
+    pub fn count_bytes_assuming(&self, time: Timestamp) -> usize {
+        self.stages.iter().filter(|(basis, _)| basis.time == Some(time)).map(|(basis, _)| basis.byte_count).sum()
+    }
+
     pub fn get_first_stage(&mut self) -> Option<&mut Stage> {
         self.stages.front_mut().map(|(_, stage)| stage)
     }
@@ -127,7 +133,7 @@ impl Arrivals {
             && let Some(first) = self.unprepared.pop_front()
         {
             let prober = sequencer.create_prober();
-            let basis = StageBasis { position: prober.get_position(), time: None };
+            let basis = StageBasis { position: prober.get_position(), time: None, byte_count: 0 };
             if let Arrival::SearchFinished(search) = first {
                 self.stages.push_back((basis, Stage::SearchFinished(search)));
                 continue;
@@ -150,7 +156,8 @@ impl Arrivals {
             let is_evaluated =
                 byte_count <= base_class_cost * arrivals.iter().map(Arrival::count_forwarded).sum::<usize>();
             let evaluator = is_evaluated.then(|| GroupEvaluator::new(time, clock.clone()));
-            self.stages.push_back((StageBasis { time: is_evaluated.then_some(time), ..basis }, Stage::Preparing));
+            self.stages
+                .push_back((StageBasis { time: is_evaluated.then_some(time), byte_count, ..basis }, Stage::Preparing));
             outputs.push_back(SchedulerOutput::Compute(Job::new(move || {
                 drop(finished);
                 let group = PreparedGroup::new(now, &prober, arrivals, base_class_cost, evaluator);

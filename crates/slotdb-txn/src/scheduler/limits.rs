@@ -7,6 +7,8 @@ pub struct SchedulerLimits {
     /// Below these two sizes, handing work to another thread costs more latency than it saves.
     pub min_prepared_bytes: usize,
     pub min_compressed_bytes: usize,
+    /// A requested batch does not wait for the workers if they have at most this much that assumes its log time.
+    pub max_unawaited_bytes: usize,
     /// The JSON of one submission that the sequencer's thread scans itself. The default takes about a millisecond
     /// if the members are short, which is the slowest case.
     pub max_inline_json_bytes: usize,
@@ -30,6 +32,7 @@ impl Default for SchedulerLimits {
         Self {
             min_prepared_bytes: 12 << 10,
             min_compressed_bytes: 128 << 10,
+            max_unawaited_bytes: 64 << 10,
             max_inline_json_bytes: 64 << 10,
             base_class_cost: 4 << 10,
             load_bytes_per_key: 32 << 10,

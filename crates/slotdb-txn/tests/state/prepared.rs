@@ -35,7 +35,11 @@ struct Scenario {
 
 impl Scenario {
     fn start(serial: TestDatabase) -> Self {
-        let limits = SchedulerLimits { min_prepared_bytes: 0, min_compressed_bytes: usize::MAX, ..Default::default() };
+        Self::start_with_limits(serial, SchedulerLimits { max_unawaited_bytes: 0, ..Default::default() })
+    }
+
+    fn start_with_limits(serial: TestDatabase, limits: SchedulerLimits) -> Self {
+        let limits = SchedulerLimits { min_prepared_bytes: 0, min_compressed_bytes: usize::MAX, ..limits };
         let (sequencer, time) = (Box::new(Sequencer::new(&serial.state)), serial.time);
         let (now, jobs, intents, forwarded, outcomes) = Default::default();
         let mut scenario =
@@ -253,6 +257,20 @@ fn batch_waits_for_the_stages_that_assume_its_time_and_later_stages_assume_the_n
     let batches = scenario.serial.uncommitted.iter().map(|batch| (batch.time, batch.entries.len()));
     assert_eq!(Vec::from_iter(batches), [(first_time, 2), (second_time, 1)]);
     assert_eq!(scenario.take_counts(), (3, 0));
+}
+
+#[test]
+fn batch_waits_only_for_large_stages() {
+    for (row_count, expected_batch_count) in [(1, 1), (300, 0)] {
+        let mut scenario = Scenario::start_with_limits(TestDatabase::new(), SchedulerLimits::default());
+        scenario.sequence_operations([hold_seats([0])]);
+        scenario.time.0 += 5;
+        scenario.submit_operations((1..=row_count).map(|key| write_rows([put_seat(key, &"1".repeat(250))])));
+        scenario.send_command(Command::CloseBatch);
+        assert_eq!(scenario.serial.uncommitted.len(), expected_batch_count);
+        scenario.commit_all();
+        assert_eq!(scenario.outcomes.len(), 1 + row_count as usize);
+    }
 }
 
 #[test]

@@ -275,8 +275,10 @@ fn draw_node_settings(random: &mut Random) -> NodeSettings {
 /// With tiny limits, ordinary rows take the paths of large ones: higher classes, truncated loads and full queues.
 fn draw_scheduler_limits(random: &mut Random) -> SchedulerLimits {
     let defaults = SchedulerLimits::default();
+    let min_prepared_bytes = random.choose(&[0, 300, defaults.min_prepared_bytes]);
     SchedulerLimits {
-        min_prepared_bytes: random.choose(&[0, 300, defaults.min_prepared_bytes]),
+        min_prepared_bytes,
+        max_unawaited_bytes: defaults.max_unawaited_bytes * min_prepared_bytes / defaults.min_prepared_bytes,
         min_compressed_bytes: random.choose(&[0, 200, defaults.min_compressed_bytes]),
         max_inline_json_bytes: random.choose(&[0, 2000, defaults.max_inline_json_bytes]),
         base_class_cost: random.choose(&[64, 512, defaults.base_class_cost]),

@@ -1,7 +1,7 @@
 //! When the open batch closes, and the log time of the next.
 //!
 //! A worker's entry is valid only at the log time that it assumed. So the stages that start after a request for the
-//! open batch assume a later time, the batch takes the earlier stages first, and the next batch gets that later time.
+//! open batch assume a later time, the batch takes the earlier stages first if they are large, and the next batch gets that later time.
 //! None of this affects a verdict: an entry with another time is evaluated again.
 
 use std::time::Duration;
@@ -41,8 +41,9 @@ impl Queues {
 
     pub(super) fn is_batch_due(&self, sequencer: &Sequencer) -> bool {
         let time = sequencer.get_last_time();
-        let needs_stage =
-            || time < self.get_time() && self.arrivals.iter_assumed_times().any(|assumed| assumed == Some(time));
+        // Evaluating a part of one job again costs less than a late slot. A wait that has begun takes every stage.
+        let max_bytes = if self.batch_awaited_at.is_some() { 0 } else { self.limits.max_unawaited_bytes };
+        let needs_stage = || time < self.get_time() && self.arrivals.count_bytes_assuming(time) > max_bytes;
         self.is_batch_awaited(sequencer) && !(needs_stage() && self.has_batch_capacity(sequencer))
     }
 

@@ -192,8 +192,9 @@ impl Queues {
             }
             step_cost += self.run_turn(now, class, sequencer);
         }
+        let is_due = is_closing || self.is_batch_due(sequencer);
         self.batch_awaited_at = self.batch_awaited_at.or(self.is_batch_awaited(sequencer).then_some(now));
-        if is_closing || self.is_batch_due(sequencer) {
+        if is_due {
             self.close_batch(now, sequencer);
         } else if self.has_batch_capacity(sequencer) {
             self.run_background_step(now, sequencer);
