@@ -14,7 +14,7 @@ use crate::time::Timestamp;
 
 /// Shorter keys and values are copied out of a batch, so that holding one does not retain the whole batch.
 const MIN_SHARED_BYTES: usize = 4096;
-const MAX_ENCODED_REFERENCE_BYTES: usize = 80;
+pub(super) const MAX_ENCODED_REFERENCE_BYTES: usize = 80;
 
 /// Equal on every machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -179,12 +179,18 @@ impl Serialize for LoggedValue {
         match self {
             Self::Inline(value) => value.serialize(serializer),
             Self::Reference(reference) => {
-                let mut buffer = [0; MAX_ENCODED_REFERENCE_BYTES];
-                let bytes = postcard::to_slice(reference, &mut buffer).expect("the buffer holds any reference");
-                ValueRef::Reference(bytes).serialize(serializer)
+                encode_reference(reference, &mut [0; MAX_ENCODED_REFERENCE_BYTES]).serialize(serializer)
             }
         }
     }
+}
+
+#[inline]
+pub(super) fn encode_reference<'a>(
+    reference: &ValueReference,
+    buffer: &'a mut [u8; MAX_ENCODED_REFERENCE_BYTES],
+) -> ValueRef<'a> {
+    ValueRef::Reference(postcard::to_slice(reference, buffer).expect("the buffer holds any reference"))
 }
 
 fn decode_reference(bytes: &[u8]) -> ValueReference {

@@ -8,8 +8,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::effect_ref::StoredValueRef;
-use super::{Effect, EffectRef, EffectValue, Entry, InsertRef, KeyHash, LoggedValue, Origin, StoredOutcome};
+use super::effect_ref::{MAX_ENCODED_REFERENCE_BYTES, StoredValueRef, ValueRef, encode_reference};
+use super::{
+    Effect, EffectRef, EffectValue, Entry, InsertRef, KeyHash, LoggedValue, Origin, SeparatedInsertRef, StoredOutcome,
+};
 use crate::codec::{
     BorrowedBytes, DecodeError, append_value, decode_value, encode_value, get_encoded_size, take_value,
 };
@@ -168,6 +170,25 @@ impl EntriesBuilder {
         let origin = Origin { intent_id, settled_below, outcome: StoredOutcome::Committed, first_position: None };
         let value = Some(StoredValueRef::Live { value, expires_at: None });
         self.append_parts(Some(&origin), [(keyspace, key, value)].into_iter(), 0);
+    }
+
+    /// Encodes the entry of an insert that commits, and stores `index_keys` and then its row in `keyspace`.
+    pub fn append_separated_insert(
+        &mut self,
+        keyspace: KeyspaceId,
+        insert: &SeparatedInsertRef<'_>,
+        index_keys: &[(KeyspaceId, &[u8])],
+    ) {
+        let &SeparatedInsertRef { intent_id, settled_below, key, ref reference, .. } = insert;
+        let origin = Origin { intent_id, settled_below, outcome: StoredOutcome::Committed, first_position: None };
+        let mut buffer = [0; MAX_ENCODED_REFERENCE_BYTES];
+        let row = (keyspace, key, encode_reference(reference, &mut buffer));
+        let effects = (0..index_keys.len() + 1).map(|index| {
+            let (keyspace, key, value) =
+                index_keys.get(index).map_or(row, |&(keyspace, index_key)| (keyspace, index_key, ValueRef::Bytes(key)));
+            (keyspace, key, Some(StoredValueRef::Live { value, expires_at: None }))
+        });
+        self.append_parts(Some(&origin), effects, reference.get_byte_count());
     }
 
     /// The value of each of `effects` encodes as an `Option<StoredValue<LoggedValue>>` does.

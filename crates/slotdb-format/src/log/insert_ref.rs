@@ -4,7 +4,11 @@ use serde::Deserialize;
 
 use super::effect_ref::ValueRef;
 use crate::codec::take_value;
-use crate::ids::{IntentId, Sequence};
+use crate::ids::{IntentId, KeyspaceId, Sequence};
+use crate::segment::{SegmentName, ValueLocation, ValueReference};
+
+/// An insert with more index keys is not borrowed.
+const MAX_INDEX_KEYS: usize = 4;
 
 /// The layout of a [`crate::model::Submission`] that has only an insert without a table id.
 #[derive(Clone, Copy, Deserialize)]
@@ -26,6 +30,46 @@ impl<'a> InsertRef<'a> {
         let (insert, remaining) = take_value::<Self>(submission).ok()?;
         let has_value = !matches!(insert.value, ValueRef::Reference(_));
         (insert.unfolded_count == 0 && !insert.table.is_empty() && has_value && remaining.is_empty()).then_some(insert)
+    }
+}
+
+/// The same for an insert whose value is in a segment; see [`crate::wire::SeparatedSubmission`].
+#[derive(Clone, Copy)]
+pub struct SeparatedInsertRef<'a> {
+    pub intent_id: IntentId,
+    pub settled_below: Sequence,
+    pub table: &'a str,
+    pub key: &'a [u8],
+    pub reference: ValueReference,
+    index_keys: [(KeyspaceId, &'a [u8]); MAX_INDEX_KEYS],
+    index_key_count: usize,
+}
+
+impl<'a> SeparatedInsertRef<'a> {
+    /// `submission` must be separated. `None` unless it has only an operation with `insert_tag` and without a table id.
+    #[inline]
+    pub(crate) fn decode(submission: &'a [u8], insert_tag: u32) -> Option<Self> {
+        let ((unfolded_count, intent_id, settled_below, _, operation_tag), remaining) =
+            take_value::<(usize, _, _, u32, u32)>(submission).ok()?;
+        if (unfolded_count, operation_tag) != (0, insert_tag) {
+            return None;
+        }
+        let (table, remaining) = take_value::<&str>(remaining).ok().filter(|(table, _)| !table.is_empty())?;
+        let ((key, _, has_payload_hash, value_count, mutation_index, location, index_key_count), mut remaining) =
+            take_value::<(&[u8], ValueRef<'_>, bool, usize, usize, ValueLocation, usize)>(remaining).ok()?;
+        let mut index_keys = [(KeyspaceId(0), &[][..]); MAX_INDEX_KEYS];
+        for index_key in index_keys.get_mut(..index_key_count)? {
+            (*index_key, remaining) = take_value(remaining).ok()?;
+        }
+        let (segment, remaining) = take_value::<SegmentName>(remaining).ok()?;
+        let reference = ValueReference { segment, location };
+        let insert = Self { intent_id, settled_below, table, key, reference, index_keys, index_key_count };
+        ((has_payload_hash, value_count, mutation_index) == (false, 1, 0) && remaining.is_empty()).then_some(insert)
+    }
+
+    /// As [`crate::wire::SeparatedValue::index_keys`].
+    pub fn get_index_keys(&self) -> &[(KeyspaceId, &'a [u8])] {
+        &self.index_keys[..self.index_key_count]
     }
 }
 

@@ -21,7 +21,7 @@ pub use cursor::{Floor, LiveEpoch, LogCursor};
 pub use effect_ref::{EffectRef, KeyHash};
 pub use entries::{EffectLocation, Entries, EntriesBuilder, EntryBuffer, EntryRef};
 pub use entry::{Effect, Entry, Origin, StateKey};
-pub use insert_ref::InsertRef;
+pub use insert_ref::{InsertRef, SeparatedInsertRef};
 pub use legacy::Format2Cursor;
 pub use outcome::{StoredOutcome, StoredReason, StoredRejection, StoredVerdict};
 pub use role::{EpochMode, EpochRole};

@@ -12,7 +12,7 @@ use crate::codec::{
     DecodeError, ObjectKind, append_value, decode_shared, encode_object_with, encode_value, take_value,
 };
 use crate::ids::{IntentId, Sequence};
-use crate::log::InsertRef;
+use crate::log::{InsertRef, SeparatedInsertRef};
 use crate::model::{Intent, Submission};
 use crate::time::Instant;
 
@@ -114,6 +114,12 @@ impl EncodedSubmission {
     #[inline]
     pub fn borrow_insert(&self) -> Option<InsertRef<'_>> {
         self.is_insert().then(|| InsertRef::decode(self.as_bytes()))?
+    }
+
+    /// `None` unless this is a lone insert without a table id, whose value is in a segment.
+    #[inline]
+    pub fn borrow_separated_insert(&self) -> Option<SeparatedInsertRef<'_>> {
+        self.is_separated().then(|| SeparatedInsertRef::decode(self.as_bytes(), INSERT_TAG))?
     }
 
     /// Whether its values are in a segment. Only [`Self::decode_forwarded`] decodes it then.

@@ -1,6 +1,6 @@
 //! Decodes arrived submissions, probes their rows and prepares the entries of the base class, on any thread.
 
-use slotdb_format::log::InsertRef;
+use slotdb_format::log::{InsertRef, SeparatedInsertRef};
 use slotdb_format::model::{Mutation, Operation};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
@@ -60,6 +60,7 @@ pub(super) enum Source {
 enum Parsed<'a> {
     /// A forwarded insert of the base class.
     Insert(InsertRef<'a>),
+    SeparatedInsert(SeparatedInsertRef<'a>),
     Decoded(Box<QueuedSubmission>),
     Ignored,
 }
@@ -115,6 +116,7 @@ impl PreparedGroup {
         for parsed in &parsed {
             match parsed {
                 Parsed::Insert(insert) => probe_group.add_rows([(insert.table, insert.key)]),
+                Parsed::SeparatedInsert(insert) => probe_group.add_separated_insert(insert),
                 Parsed::Decoded(queued) => probe_group.add_submission(queued.as_forwarded()),
                 Parsed::Ignored => probe_group.add_rows([]),
             }
@@ -129,6 +131,10 @@ impl PreparedGroup {
                     Some(entry_index) => return (create_item(Some(entry_index)), (Source::Encoded, probe)),
                     None => decode_submission(received).expect("a borrowed insert decodes"),
                 },
+                Parsed::SeparatedInsert(insert) => match preparer.prepare_separated_insert(&insert, probe) {
+                    Some(entry_index) => return (create_item(Some(entry_index)), (Source::Encoded, probe)),
+                    None => decode_submission(received).expect("a borrowed insert decodes"),
+                },
                 Parsed::Decoded(queued) => queued,
                 Parsed::Ignored => return (create_item(None), (Source::Ignored { inbox_name }, probe)),
             };
@@ -139,7 +145,8 @@ impl PreparedGroup {
         };
         let (items, sources) = submissions.iter().zip(parsed).zip(probes).map(prepare_item).unzip();
         let received_at = submissions.iter().filter_map(|(_, _, received_at)| *received_at).max();
-        Self { items, submissions, sources, next_index: 0, entries: preparer.finish(), received_at }
+        let entries = preparer.finish();
+        Self { items, submissions, sources, next_index: 0, entries, received_at }
     }
 
     /// Loads what sequencing the group reads into the cache. Short loops of independent loads overlap their misses.
@@ -195,8 +202,9 @@ fn parse_submission(now: Instant, received: &Received, base_class_cost: usize) -
         return Parsed::Ignored;
     }
     let is_preparable = inbox_name.is_none() && submission.get_byte_count() + KEY_COST <= base_class_cost;
-    match is_preparable.then(|| submission.borrow_insert()).flatten() {
-        Some(insert) => Parsed::Insert(insert),
+    let borrow_separated = || submission.borrow_separated_insert().map(Parsed::SeparatedInsert);
+    match is_preparable.then(|| submission.borrow_insert().map(Parsed::Insert).or_else(borrow_separated)).flatten() {
+        Some(parsed) => parsed,
         None => decode_submission(received).map_or(Parsed::Ignored, |mut queued| {
             // The reuse of a table's name waits for a later search, also if a search has found the request.
             if matches!(queued.submission.intent.operation, Operation::CreateTable { .. }) {

@@ -7,9 +7,10 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::log::{Entries, EntriesBuilder, Entry, InsertRef, KeyHash, LoggedValue};
+use slotdb_format::log::{Entries, EntriesBuilder, Entry, InsertRef, KeyHash, LoggedValue, SeparatedInsertRef};
 use slotdb_format::model::{Check, Mutation, MutationKind, Operation, Outcome, Submission};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
@@ -47,6 +48,8 @@ pub(crate) struct EntryPreparer<'a> {
     prober: &'a KeyProber,
     prepared: PreparedEntries<EntriesBuilder>,
     last_table: Option<&'a Table>,
+    /// A buffer of [`Self::prepare_separated_insert`].
+    index_keys: Vec<(KeyspaceId, &'a [u8])>,
     /// A sequencer without uncommitted entries, from the first evaluation on.
     evaluator: Option<Sequencer>,
     /// Of the keys that the transactions so far write, without their tables.
@@ -63,18 +66,55 @@ impl<'a> EntryPreparer<'a> {
             position: prober.get_position(),
             catalog_position: prober.catalog_position,
         };
-        Self { prober, prepared, last_table: None, evaluator: None, written_hashes: HashSet::default() }
+        Self {
+            prober,
+            prepared,
+            last_table: None,
+            index_keys: Vec::new(),
+            evaluator: None,
+            written_hashes: HashSet::default(),
+        }
     }
 
     /// Returns the index of the entry if `probe` found the row absent and its table has no index. That needs no evaluation.
     pub fn prepare_new_insert(&mut self, insert: InsertRef<'_>, probe: KeyProbe) -> Option<usize> {
-        let last_table = self.last_table.filter(|table| *table.name == *insert.table);
-        self.last_table = last_table.or_else(|| self.prober.catalog.get_table(insert.table).ok());
-        let table = self.last_table.filter(|table| table.indexes.is_empty() && probe.are_all_absent())?;
+        let table = self.find_table(insert.table).filter(|table| table.indexes.is_empty() && probe.are_all_absent())?;
         let PreparedEntries { entries, read_hashes, .. } = &mut self.prepared;
         entries.append_insert(table.keyspace, insert);
         read_hashes.extend(entries.get_effect_locations().last().map(|effect| effect.hash));
         Some(self.prepared.push_condition(None))
+    }
+
+    /// Returns the index of the entry if `probe` found the row and its unique keys absent, and the node has forwarded a
+    /// plain key for each index. That needs no evaluation either.
+    pub fn prepare_separated_insert(&mut self, insert: &SeparatedInsertRef<'a>, probe: KeyProbe) -> Option<usize> {
+        let is_allowed = probe.are_all_absent() && self.prober.catalog.get_cluster_version() >= ClusterVersion::V5;
+        let table = self.find_table(insert.table).filter(|_| is_allowed)?;
+        self.index_keys.clear();
+        // An evaluation logs the entries of unique indexes last.
+        let mut ordinary_count = 0;
+        for index in table.iter_maintained_indexes() {
+            match *insert.get_index_keys().iter().find(|(keyspace, _)| *keyspace == index.keyspace)? {
+                (_, []) => {}
+                _ if index.options.is_some() => return None,
+                index_key if index.is_unique => self.index_keys.push(index_key),
+                index_key => {
+                    self.index_keys.insert(ordinary_count, index_key);
+                    ordinary_count += 1;
+                }
+            }
+        }
+        let PreparedEntries { entries, read_hashes, .. } = &mut self.prepared;
+        let first_read_index = entries.get_effect_locations().len() + ordinary_count;
+        entries.append_separated_insert(table.keyspace, insert, &self.index_keys);
+        read_hashes.extend(entries.get_effect_locations()[first_read_index..].iter().map(|effect| effect.hash));
+        Some(self.prepared.push_condition(Some(Timestamp(0)..=insert.reference.segment.get_expiry())))
+    }
+
+    fn find_table(&mut self, name: &str) -> Option<&'a Table> {
+        let last_table = self.last_table.filter(|table| *table.name == *name);
+        self.last_table = last_table.or_else(|| self.prober.catalog.get_table(name).ok());
+        self.last_table
     }
 
     /// Evaluates `submission` at log time `time`, and returns the index of its entry. `None` if it needs a load,

@@ -7,10 +7,9 @@
 use std::sync::Arc;
 
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::log::KeyHash;
+use slotdb_format::log::{KeyHash, SeparatedInsertRef};
 use slotdb_format::model::Operation;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::wire::IndexKey;
 
 use super::{ForwardedSubmission, Sequencer};
 use crate::catalog::Table;
@@ -110,12 +109,24 @@ impl<'a> ProbeGroup<'a> {
                 Operation::Insert(insert) => Some(&insert.table),
                 _ => operation.get_transaction().map(|transaction| &transaction.mutations[value.mutation_index].table),
             };
-            let indexes = name.and_then(|name| self.find_table(name)).map_or(&[][..], |table| &table.indexes);
-            let is_unique =
-                |key: &&IndexKey| indexes.iter().any(|index| index.is_unique && index.keyspace == key.keyspace);
-            self.keys.extend(value.index_keys.iter().filter(is_unique).map(|key| (key.keyspace, &key.key[..])));
+            if let Some(name) = name {
+                self.add_unique_keys(name, value.index_keys.iter().map(|key| (key.keyspace, &key.key[..])));
+            }
         }
         self.probe_indexes.resize(self.keys.len(), self.probes.len() - 1);
+    }
+
+    pub fn add_separated_insert(&mut self, insert: &SeparatedInsertRef<'a>) {
+        self.add_rows([(insert.table, insert.key)]);
+        self.add_unique_keys(insert.table, insert.get_index_keys().iter().copied());
+        self.probe_indexes.resize(self.keys.len(), self.probes.len() - 1);
+    }
+
+    /// Adds those of `index_keys` that are in a unique index of the table `name`.
+    fn add_unique_keys(&mut self, name: &str, index_keys: impl Iterator<Item = (KeyspaceId, &'a [u8])>) {
+        let indexes = self.find_table(name).map_or(&[][..], |table| &table.indexes);
+        let is_unique = |keyspace| indexes.iter().any(|index| index.is_unique && index.keyspace == keyspace);
+        self.keys.extend(index_keys.filter(|(keyspace, _)| is_unique(*keyspace)));
     }
 
     fn find_table(&mut self, name: &str) -> Option<&'a Table> {

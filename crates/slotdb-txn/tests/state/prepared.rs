@@ -204,6 +204,29 @@ fn entry_of_a_worker_is_appended_only_until_its_segment_expires() {
 }
 
 #[test]
+fn insert_with_a_reference_gets_its_index_entries_unless_its_unique_key_is_taken() {
+    let mut serial = TestDatabase::new();
+    serial.commit(create_index("seats", "code", true));
+    serial.commit(create_index("seats", "cart", false));
+    serial.finish_background_work();
+    serial.commit_all();
+    let mut scenario = start_with_known_writer(serial);
+    scenario.serial.min_separated_bytes = Some(1);
+    scenario.outcomes.clear();
+    let create_row = |key, code: u32| insert_seat(key, &format!(r#"{{"cart":7,"code":{code}}}"#));
+    scenario.sequence_operations([create_row(1, 10), insert_seat(2, "{}"), create_row(3, 10), create_row(1, 11)]);
+    assert_eq!(scenario.take_counts(), (2, 2));
+    scenario.commit_all();
+    scenario.sequence_operations([create_row(4, 10), create_row(5, 12)]);
+    scenario.commit_all();
+    let are_committed = scenario.outcomes.iter().map(|(_, outcome)| *outcome == StoredOutcome::Committed);
+    assert_eq!(Vec::from_iter(are_committed), [true, true, false, false, false, true]);
+    for index in ["code", "cart"] {
+        assert_eq!(scenario.serial.scan_keys("seats", Some(index), KeyRange::all()), [Key::from(1), Key::from(5)]);
+    }
+}
+
+#[test]
 fn entry_of_a_worker_is_valid_at_later_times_until_its_result_changes() {
     let mutations = vec![put_seat(2, "1")];
     let keyed_put =
