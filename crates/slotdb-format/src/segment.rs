@@ -38,7 +38,7 @@ pub struct SegmentName {
 }
 
 /// Where a value is in its segment. The values of one block differ only in the last fields, so a batch compresses the rest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ValueLocation {
     pub block: Extent,
     pub is_json: bool,

@@ -3,6 +3,8 @@
 //! The node also computes what the leader would read those values for: the keys of their index entries, and the hash
 //! by which an idempotency key recognizes its transaction.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use slotdb_format::model::json::Document;
 use slotdb_format::model::{Key, Submission, Value};
@@ -20,30 +22,34 @@ pub struct BuiltSegment {
     pub submissions: Vec<Option<SeparatedSubmission>>,
 }
 
-/// A submission whose values have been taken, and have no location yet.
+/// A submission whose values have been taken.
 struct EmptiedSubmission {
     submission: Submission,
     payload_hash: Option<[u8; 16]>,
-    /// For each value, the index of its mutation and its index keys.
-    rows: Vec<(usize, Vec<IndexKey>)>,
+    value_indexes: Range<usize>,
+}
+
+/// The values of a segment, and what the leader gets for each. Their locations are set last.
+struct TakenValues {
+    values: Vec<Value>,
+    separated: Vec<SeparatedValue>,
 }
 
 /// The segment with the values of `submissions` that have at least `min_value_bytes`. `catalog` is a committed one.
 pub fn build_segment(catalog: &Catalog, submissions: &[EncodedSubmission], min_value_bytes: usize) -> BuiltSegment {
-    let mut values = Vec::with_capacity(submissions.len());
+    let count = submissions.len();
+    let mut taken = TakenValues { values: Vec::with_capacity(count), separated: Vec::with_capacity(count) };
     let emptied =
-        Vec::from_iter(submissions.iter().map(|encoded| take_values(catalog, encoded, min_value_bytes, &mut values)));
-    let (object, locations) = encode_segment(&values);
-    let mut locations = locations.into_iter();
-    let mut encode_submission = |EmptiedSubmission { submission, payload_hash, rows }| {
-        let create_value =
-            |((mutation_index, index_keys), location)| SeparatedValue { mutation_index, location, index_keys };
-        let values = Vec::from_iter(rows.into_iter().zip(&mut locations).map(create_value));
-        SeparatedSubmission::new(&submission, payload_hash, &values)
-    };
+        Vec::from_iter(submissions.iter().map(|encoded| take_values(catalog, encoded, min_value_bytes, &mut taken)));
+    let (object, locations) = encode_segment(&taken.values);
+    taken.separated.iter_mut().zip(locations).for_each(|(value, location)| value.location = location);
+    let mut encoded = SeparatedSubmission::encode_all(emptied.iter().filter_map(|emptied| {
+        let EmptiedSubmission { submission, payload_hash, value_indexes } = emptied.as_ref()?;
+        Some((submission, *payload_hash, &taken.separated[value_indexes.clone()]))
+    }));
     BuiltSegment {
         object,
-        submissions: emptied.into_iter().map(|emptied| emptied.map(&mut encode_submission)).collect(),
+        submissions: emptied.iter().map(|emptied| emptied.as_ref().and_then(|_| encoded.next())).collect(),
     }
 }
 
@@ -51,19 +57,21 @@ fn take_values(
     catalog: &Catalog,
     encoded: &EncodedSubmission,
     min_value_bytes: usize,
-    values: &mut Vec<Value>,
+    TakenValues { values, separated }: &mut TakenValues,
 ) -> Option<EmptiedSubmission> {
     let mut submission = encoded.decode().ok()?;
     let operation = &mut submission.intent.operation;
     let keyed = operation.get_transaction().filter(|transaction| transaction.idempotency_key.is_some());
-    let (payload_hash, mut rows) = (keyed.map(compute_payload_hash), Vec::new());
+    let (payload_hash, first_index) = (keyed.map(compute_payload_hash), values.len());
     for (mutation_index, table, key, value) in operation.iter_separable_rows(min_value_bytes) {
         let value = std::mem::replace(value, Value::Json(Bytes::new()));
-        let index_keys = catalog.get_table(table).map(|table| create_index_keys(table, key, &value));
-        rows.push((mutation_index, index_keys.unwrap_or_default()));
+        let table = catalog.get_table(table).ok().filter(|table| !table.indexes.is_empty());
+        let index_keys = table.map(|table| create_index_keys(table, key, &value)).unwrap_or_default();
+        separated.push(SeparatedValue { mutation_index, location: Default::default(), index_keys });
         values.push(value);
     }
-    (!rows.is_empty()).then_some(EmptiedSubmission { submission, payload_hash, rows })
+    let value_indexes = first_index..values.len();
+    (!value_indexes.is_empty()).then_some(EmptiedSubmission { submission, payload_hash, value_indexes })
 }
 
 /// Omits an index that cannot hold the row. The leader then loads the value, and finds the same error.

@@ -14,7 +14,7 @@ use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
 use slotdb_log::{Backoff, get_transfer_time};
-use slotdb_txn::{BuiltSegment, Catalog, build_segment};
+use slotdb_txn::{BuiltSegment, Catalog, SeparatedSubmission, build_segment};
 
 use super::inline_budget::{InlineBudget, SegmentPolicy, SeparableValues};
 use crate::inbox::SubmissionQueue;
@@ -181,7 +181,7 @@ impl SegmentWriter {
         if segment.submissions.iter().all(Option::is_none)
             || (group.attempt_count >= FALLBACK_ATTEMPT_COUNT && self.budget.admit_fallback(now, group.byte_count))
         {
-            return self.finish_group(group_number, None, effects);
+            return self.finish_group(group_number, None);
         }
         if self.put_count >= MAX_IN_FLIGHT_COUNT {
             return;
@@ -198,7 +198,7 @@ impl SegmentWriter {
         let request = StoreRequest::Put { name: ObjectName::Segment(name), chunks, condition };
         effects.start_store_request(Operation::WriteSegment(tag), request);
         if is_planted(PlantedBug::ForwardBeforeSegmentPut) {
-            self.finish_group(group_number, Some(name), effects);
+            self.finish_group(group_number, Some(name));
         }
     }
 
@@ -206,11 +206,11 @@ impl SegmentWriter {
         self.groups.entry(group_number).and_modify(|group| group.segment = Some(segment));
     }
 
-    pub fn handle_response(&mut self, now: Instant, tag: SegmentTag, response: &StoreResponse, effects: &mut Effects) {
+    pub fn handle_response(&mut self, now: Instant, tag: SegmentTag, response: &StoreResponse) {
         self.put_count -= 1;
         if *response == StoreResponse::Done {
             self.put_latency.record_sample(now - tag.sent_at);
-            self.finish_group(tag.group_number, Some(tag.name), effects);
+            self.finish_group(tag.group_number, Some(tag.name));
         } else if let Some(group) = self.groups.get_mut(&tag.group_number)
             && group.attempt_count == tag.attempt_count
         {
@@ -219,15 +219,14 @@ impl SegmentWriter {
     }
 
     /// `name` has landed. Without one, the writes are sent inline.
-    fn finish_group(&mut self, group_number: u64, name: Option<SegmentName>, effects: &mut Effects) {
+    fn finish_group(&mut self, group_number: u64, name: Option<SegmentName>) {
         let Some(Group { intent_ids, segment: Some(segment), .. }) = self.groups.remove(&group_number) else { return };
-        self.finished.extend(intent_ids.into_iter().zip(&segment.submissions).map(|(intent_id, separated)| {
-            let stored = name.zip(separated.as_ref()).map(|(name, separated)| {
-                Box::new(StoredValues { submission: separated.to_encoded(name), expires_at: name.get_expiry() })
-            });
-            (intent_id, stored)
-        }));
-        effects.push(Output::Release(Box::new(segment)));
+        let mut stored = name.into_iter().flat_map(|name| {
+            let submissions = SeparatedSubmission::complete_all(segment.submissions.iter().flatten(), name);
+            submissions.map(move |submission| Box::new(StoredValues { submission, expires_at: name.get_expiry() }))
+        });
+        let results = segment.submissions.iter().map(|separated| separated.as_ref().and_then(|_| stored.next()));
+        self.finished.extend(intent_ids.into_iter().zip(results));
     }
 
     /// Stops working on writes that nobody waits for, which bounds memory in an outage.

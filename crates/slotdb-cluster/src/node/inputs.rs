@@ -241,7 +241,7 @@ impl Node {
             (Operation::ReadLog(tag), _) => self.replica.reader.handle_response(instant, tag, response)?,
             (Operation::WriteInbox(tag), _) => self.ingress.handle_inbox_response(instant, tag, &response),
             (Operation::WriteSegment(tag), _) => {
-                self.ingress.get_segment_writer().handle_response(instant, tag, &response, &mut self.effects)
+                self.ingress.get_segment_writer().handle_response(instant, tag, &response)
             }
             (Operation::ReadAbortList(tag), _) => self.ingress.abort_list.handle_response(instant, tag, response)?,
             (Operation::WriteReserved { request_number }, _) => {

@@ -10,12 +10,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::EncodedSubmission;
-use crate::codec::{DecodeError, append_value, decode_shared, deserialize_shared};
+use crate::codec::{DecodeError, append_value, decode_shared, deserialize_shared, encode_value};
 use crate::ids::{IntentId, KeyspaceId, Sequence};
 use crate::model::{Intent, Key, MutationKind, Name, Operation, Submission, Value};
 use crate::segment::{SegmentName, ValueLocation, ValueReference};
 
 pub(super) const SEPARATED_TAG: u32 = 127;
+/// An insert with two indexes fits.
+const TYPICAL_BYTES: usize = 192;
 
 /// What the leader gets in place of the values of one intent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,22 +48,56 @@ pub struct IndexKey {
 
 /// The encoding of a separated submission up to the name of its segment.
 #[derive(Clone, Debug)]
-pub struct SeparatedSubmission(Vec<u8>);
+pub struct SeparatedSubmission(Bytes);
 
 impl SeparatedSubmission {
-    /// `values` have been taken from `submission` through [`Operation::iter_separable_rows`].
-    pub fn new(submission: &Submission, payload_hash: Option<[u8; 16]>, values: &[SeparatedValue]) -> Self {
-        let Submission { unfolded, intent: Intent { id, settled_below, operation } } = submission;
-        let fields = (unfolded, id, settled_below, SEPARATED_TAG, operation, payload_hash, values);
-        Self(append_value(&fields, Vec::with_capacity(256)))
+    /// The values of each of `submissions` have been taken from it through [`Operation::iter_separable_rows`], and
+    /// its second part is [`SeparatedValues::payload_hash`]. The results share one buffer.
+    pub fn encode_all<'a>(
+        submissions: impl Iterator<Item = (&'a Submission, Option<[u8; 16]>, &'a [SeparatedValue])>,
+    ) -> impl Iterator<Item = Self> {
+        let append_submission = |(submission, payload_hash, values): (&Submission, _, _), buffer| {
+            let Submission { unfolded, intent: Intent { id, settled_below, operation } } = submission;
+            append_value(&(unfolded, id, settled_below, SEPARATED_TAG, operation, payload_hash, values), buffer)
+        };
+        encode_shared(submissions, append_submission).map(Self)
     }
 
     /// Call it only once the segment is stored as `segment`. The result has no timeout.
     pub fn to_encoded(&self, segment: SegmentName) -> EncodedSubmission {
-        let mut bytes = Vec::with_capacity(self.0.len() + size_of::<SegmentName>());
-        bytes.extend_from_slice(&self.0);
-        EncodedSubmission::from_bytes(append_value(&segment, bytes).into()).expect("an encoded submission has a header")
+        Self::complete_all([self].into_iter(), segment).next().expect("each submission has a result")
     }
+
+    /// [`Self::to_encoded`] for each of `submissions`. The results share one buffer.
+    pub fn complete_all<'a>(
+        submissions: impl Iterator<Item = &'a Self>,
+        segment: SegmentName,
+    ) -> impl Iterator<Item = EncodedSubmission> {
+        let name = encode_value(&segment);
+        let append_submission = move |submission: &Self, mut buffer: Vec<u8>| {
+            buffer.extend_from_slice(&submission.0);
+            buffer.extend_from_slice(&name);
+            buffer
+        };
+        encode_shared(submissions, append_submission)
+            .map(|bytes| EncodedSubmission::from_bytes(bytes).expect("an encoded submission has a header"))
+    }
+}
+
+/// What `append_item` appends for each of `items`, as slices of one buffer.
+fn encode_shared<T>(
+    items: impl Iterator<Item = T>,
+    append_item: impl Fn(T, Vec<u8>) -> Vec<u8>,
+) -> impl Iterator<Item = Bytes> {
+    let max_count = items.size_hint().1.unwrap_or(0);
+    let (mut buffer, mut ranges) = (Vec::with_capacity(max_count * TYPICAL_BYTES), Vec::with_capacity(max_count));
+    for item in items {
+        let start = buffer.len();
+        buffer = append_item(item, buffer);
+        ranges.push(start..buffer.len());
+    }
+    let buffer = Bytes::from(buffer);
+    ranges.into_iter().map(move |range| buffer.slice(range))
 }
 
 impl SeparatedValues {
