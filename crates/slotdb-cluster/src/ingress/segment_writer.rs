@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{IntentId, NodeId};
-use slotdb_format::latency::LatencyEstimator;
+use slotdb_format::latency::{LatencyEstimator, MIN_HEDGE_DELAY};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::segment::{SEGMENT_LIFETIME_MS, SegmentName};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
@@ -186,7 +186,9 @@ impl SegmentWriter {
         if self.put_count >= MAX_IN_FLIGHT_COUNT {
             return;
         }
-        let timeout = self.put_latency.get_hedge_delay() + get_transfer_time(segment.object.len());
+        // No later PUT carries these values, so the slowest tenth is hedged unless the store has no tail.
+        let hedge_delay = self.put_latency.get_high().max(self.put_latency.get_typical() * 3 / 2).max(MIN_HEDGE_DELAY);
+        let timeout = hedge_delay + get_transfer_time(segment.object.len());
         group.retry.start_hedged_attempt(now, timeout);
         effects.wake_at(group.retry.due_at);
         group.attempt_count += 1;
