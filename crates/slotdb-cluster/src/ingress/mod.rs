@@ -73,6 +73,8 @@ pub(super) struct Ingress {
     forward_queue: ForwardQueue,
     is_forward_due: bool,
     forwarded_at: Instant,
+    /// That of the last step's [`Pacing`].
+    pub poll_interval: Duration,
     fold_requests: VecDeque<PeerMessage>,
     inbox: InboxWriter,
     direct_writer: DirectWriter,
@@ -110,6 +112,7 @@ impl Ingress {
             },
             is_forward_due: false,
             forwarded_at: Instant(0),
+            poll_interval: Duration::ZERO,
             fold_requests: VecDeque::new(),
             inbox: InboxWriter::new(config.node_id),
             direct_writer: DirectWriter::new(config.tuning.max_fold_delay),
@@ -352,6 +355,7 @@ impl Ingress {
             self.credits.get_base_class_cost() / 2,
             &replica.get_cursor(),
         );
+        self.poll_interval = pacing.poll_interval;
         self.forward_queue.segments.update_state(now, view.follower_count + 1, replica);
         self.direct_path.detection_delay = view.detection_delay;
         self.credits.set_leader_limit(view.grant.map(|grant| grant.limit), view.follower_count + 1);

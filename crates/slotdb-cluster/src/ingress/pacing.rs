@@ -29,6 +29,8 @@ pub(crate) struct Pacing {
     pub inbox_interval: Duration,
     /// The shortest time between two runs of forwarded submissions.
     pub forward_interval: Duration,
+    /// How long a submission may wait for the node's thread at no further cost.
+    pub poll_interval: Duration,
 }
 
 impl Pacing {
@@ -36,6 +38,7 @@ impl Pacing {
         let node_count = follower_count as u32 + 1;
         Self {
             inbox_interval: (INBOX_INTERVAL_PER_NODE * node_count).clamp(MIN_INBOX_INTERVAL, MAX_INBOX_INTERVAL),
+            poll_interval: if in_flight_bytes >= BUSY_BYTES { BUSY_FORWARD_INTERVAL } else { Duration::ZERO },
             forward_interval: match () {
                 () if is_leader => Duration::ZERO,
                 () if follower_count > MAX_UNPACED_FOLLOWERS => scale_to_commit_latency(FORWARD_INTERVAL, cursor),

@@ -200,6 +200,11 @@ impl Node {
         slotdb_log::get_takeover_request_count(cursor.window, next_slot.0.saturating_sub(cursor.resume_slot.0))
     }
 
+    /// How long the driver may collect submissions before it gives them to the node. A busy node forwards no sooner.
+    pub fn get_poll_interval(&self) -> Duration {
+        self.ingress.poll_interval
+    }
+
     /// The size of the values in segments that wait for a checkpoint.
     pub fn get_unflushed_bytes(&self) -> usize {
         self.replica.get_unflushed_bytes()

@@ -105,8 +105,8 @@ impl InputQueue {
     }
 
     /// Refills the empty queues of `taken`, waiting until `deadline` if there is no input at all.
-    /// Returns `false` once the queue is closed.
-    pub fn take_events(&self, taken: &mut EventQueues, deadline: Instant) -> bool {
+    /// `poll_interval` replaces `SUBMISSION_POLL_INTERVAL` if it is longer. Returns `false` once the queue is closed.
+    pub fn take_events(&self, taken: &mut EventQueues, deadline: Instant, poll_interval: Duration) -> bool {
         let mut guard = self.state.lock();
         if taken.is_empty() {
             let deadline = guard.poll_at.map_or(deadline, |poll_at| poll_at.min(deadline));
@@ -116,7 +116,7 @@ impl InputQueue {
         let now = Instant::now();
         state.poll_at = match state.queues.clients.back() {
             Some((event, _)) if is_submission(event) && state.queues.clients.len() >= MIN_POLLED_EVENTS => {
-                Some(now + SUBMISSION_POLL_INTERVAL)
+                Some(now + poll_interval.max(SUBMISSION_POLL_INTERVAL))
             }
             _ => state.poll_at.filter(|poll_at| *poll_at > now),
         };

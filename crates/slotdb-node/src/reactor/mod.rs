@@ -54,7 +54,7 @@ impl Reactor {
     pub fn run(mut self) {
         let mut queues = EventQueues::default();
         let mut deadline = self.advance_node();
-        while self.context.inputs.take_events(&mut queues, convert_deadline(deadline)) {
+        while self.context.inputs.take_events(&mut queues, convert_deadline(deadline), self.node.get_poll_interval()) {
             let woken_at = std::time::Instant::now();
             if !queues.completions.is_empty() {
                 self.sample_store_clock();
