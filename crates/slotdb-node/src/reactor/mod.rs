@@ -6,6 +6,7 @@
 mod cpu_clock;
 mod outputs;
 mod scheduler_thread;
+mod workers;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -8,6 +8,7 @@ use slotdb_cluster::{Input, OperationId};
 use slotdb_txn::scheduler::{Command, CostClock, Job, JobResult, Report, Scheduler, SchedulerInput, SchedulerOutput};
 
 use super::cpu_clock::read_thread_cpu_time;
+use super::workers::Workers;
 use crate::NodeError;
 use crate::clock::convert_deadline;
 use crate::context::Context;
@@ -53,13 +54,13 @@ impl Drop for SchedulerThread {
 
 impl Channels {
     fn run_scheduler(self: &Arc<Self>, mut scheduler: Box<Scheduler>, inputs: &Receiver<Option<SchedulerInput>>) {
-        let origin = std::time::Instant::now();
+        let (origin, workers) = (std::time::Instant::now(), Workers::default());
         scheduler.set_cost_clock(CostClock::new(read_thread_cpu_time));
         let (counters, mut meter, mut busy_since) = (&self.context.statistics.stages, StageMeter::default(), origin);
         loop {
             let deadline = convert_deadline(scheduler.run_step(slotdb_store::read_monotonic_clock()));
             while let Some(output) = scheduler.poll_output() {
-                self.dispatch_output(output);
+                self.dispatch_output(output, &workers);
             }
             let now = std::time::Instant::now();
             scheduler.get_pipeline_status().into_iter().for_each(|status| meter.record_step(now, status, counters));
@@ -75,13 +76,14 @@ impl Channels {
         }
     }
 
-    fn dispatch_output(self: &Arc<Self>, output: SchedulerOutput) {
+    fn dispatch_output(self: &Arc<Self>, output: SchedulerOutput, workers: &Workers) {
         let (context, channels) = (&self.context, self.clone());
         match output {
             SchedulerOutput::Report(report) => self.send_report(report),
-            // A blocking thread keeps the job from delaying the commit runtime's tasks.
             SchedulerOutput::Compute(job) => {
-                drop(context.runtimes.commit.spawn_blocking(move || channels.run_job(job)))
+                if let Err(error) = workers.start_task(move || channels.run_job(job)) {
+                    context.stop(Err(NodeError::Internal(format!("cannot start a thread for the scheduler: {error}"))));
+                }
             }
             SchedulerOutput::Load(load) => {
                 let (is_background, started_at) = (load.is_background(), std::time::Instant::now());
@@ -98,6 +100,7 @@ impl Channels {
     }
 
     fn run_job(&self, job: Job) {
+        let _runtime = self.context.runtimes.background.enter();
         self.run_essential("a job of the scheduler", || match job.execute() {
             JobResult::Completion(completion) => self.send_input(SchedulerInput::Completion(completion)),
             JobResult::Report(report) => self.send_report(report),
