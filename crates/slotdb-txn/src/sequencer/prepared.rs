@@ -174,8 +174,10 @@ impl PreparedEntries {
 }
 
 impl Sequencer {
-    /// Loads what validating and appending `prepared` reads of the overlay into the cache.
+    /// Loads what validating and appending `prepared` reads of the overlay and the writers into the cache.
     pub(crate) fn prefetch_entries(&self, prepared: &PreparedEntries) {
+        self.writers
+            .prefetch_writers(prepared.entries.iter().filter_map(|entry| Some(entry.get_intent()?.0.writer_id)));
         let written_hashes = prepared.entries.get_effect_locations().iter().map(|effect| effect.hash);
         self.overlay.prefetch_hashes(written_hashes.chain(prepared.read_hashes.iter().copied()));
     }

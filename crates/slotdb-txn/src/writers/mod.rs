@@ -7,6 +7,7 @@
 pub(crate) mod record;
 
 use std::collections::BTreeMap;
+use std::hint::black_box;
 use std::sync::Arc;
 
 use slotdb_format::collections::HashMap;
@@ -26,6 +27,8 @@ use crate::writers::record::{IntentStatus, WriterRecord};
 const WRITER_IDLE_MS: u64 = 30_000;
 const MAX_CACHED_WRITERS: usize = 100_000;
 const MAX_WARMUP_WRITERS: usize = 1024;
+/// Their records fit in the second-level cache.
+const MAX_PREFETCHED_WRITERS: usize = 1024;
 
 #[derive(Clone, Default)]
 pub(super) struct WriterRecords {
@@ -54,6 +57,7 @@ struct SequenceSet {
 impl WriterRecords {
     /// Looks each record up once for a run of its writer's entries.
     pub fn apply_batch(&mut self, batch: &Batch) {
+        self.prefetch_writers(batch.entries.iter().filter_map(|entry| Some(entry.get_intent()?.0.writer_id)));
         let mut origins = batch.iter_entry_refs().filter_map(|(position, entry)| Some((position, entry.get_origin()?)));
         let mut next = origins.next();
         while let Some(writer_id) = next.as_ref().map(|(_, origin)| origin.intent_id.writer_id) {
@@ -65,6 +69,21 @@ impl WriterRecords {
                 next = origins.next();
             }
         }
+    }
+
+    /// Loads what an intent of each writer reads into the cache. With thousands of writers, that is three dependent
+    /// misses for each, and only short loops overlap those of different writers.
+    pub fn prefetch_writers(&self, writer_ids: impl Iterator<Item = WriterId>) {
+        let mut last_id = None;
+        let distinct_ids = writer_ids.filter(|writer_id| last_id.replace(*writer_id) != Some(*writer_id));
+        let mut writers = Vec::with_capacity(distinct_ids.size_hint().1.unwrap_or(0).min(MAX_PREFETCHED_WRITERS));
+        writers.extend(distinct_ids.filter_map(|writer_id| self.writers.get(&writer_id)).take(MAX_PREFETCHED_WRITERS));
+        black_box(
+            writers.iter().fold(0, |sum, writer| sum ^ Arc::strong_count(&writer.record) ^ writer.record.load_header()),
+        );
+        let load_last_run =
+            |writer: &CachedWriter| writer.sequenced.runs.last_key_value().map_or(0, |(_, last)| last.0);
+        black_box(writers.iter().fold(0, |sum, writer| sum ^ writer.record.load_verdicts() ^ load_last_run(writer)));
     }
 
     /// Records that a sequencer's entry at `position` has this intent.

@@ -91,6 +91,18 @@ impl WriterRecord {
         }
     }
 
+    /// Reads each field that an intent needs, for a prefetch. The result has no meaning.
+    #[inline]
+    pub fn load_header(&self) -> usize {
+        self.settled_below.0 as usize ^ self.discarded.len() ^ self.verdicts.get_failure_bytes()
+    }
+
+    /// The same for the newest verdicts.
+    #[inline]
+    pub fn load_verdicts(&self) -> u64 {
+        self.verdicts.load_open_chunk()
+    }
+
     /// Whether the record has more entries than a writer's own intents can give it. Only aborts of ids that
     /// the writer never used cause that.
     pub fn is_full(&self) -> bool {

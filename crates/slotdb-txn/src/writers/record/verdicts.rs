@@ -11,6 +11,8 @@ use slotdb_format::ids::{Position, Sequence};
 use slotdb_format::log::{StoredOutcome, StoredVerdict};
 
 const MAX_CHUNK_VERDICTS: usize = 128;
+/// A buffer of outcomes up to this size stays allocated while it is empty.
+const MAX_REUSED_OUTCOME_BYTES: usize = 256;
 /// What a verdict other than `Committed` counts beyond its encoded outcome.
 const FAILURE_OVERHEAD_BYTES: usize = size_of::<(Sequence, StoredVerdict)>();
 
@@ -53,6 +55,14 @@ impl VerdictList {
 
     pub fn get_last_sequence(&self) -> Option<Sequence> {
         self.open.get_last_sequence()
+    }
+
+    /// Reads both ends of the open chunk, for a prefetch. The result has no meaning.
+    #[inline]
+    pub fn load_open_chunk(&self) -> u64 {
+        let Chunk { items, outcomes } = &self.open;
+        let load_item = |item: Option<&Item>| item.map_or(0, |item| item.sequence.0);
+        load_item(items.first()) ^ load_item(items.last()) ^ u64::from(outcomes.last().copied().unwrap_or(0))
     }
 
     #[inline]
@@ -179,6 +189,12 @@ impl Chunk {
     /// Also frees the outcomes that no item refers to.
     fn remove_first(&mut self, count: usize) {
         self.items.drain(..count);
+        if self.outcomes.capacity() <= MAX_REUSED_OUTCOME_BYTES
+            && self.items.iter().all(|item| item.outcome_length == 0)
+        {
+            self.outcomes.clear();
+            return self.items.iter_mut().for_each(|item| item.outcome_offset = 0);
+        }
         let outcomes = std::mem::take(&mut self.outcomes);
         for item in self.items.iter_mut().take_while(|_| !outcomes.is_empty()) {
             let offset = self.outcomes.len() as u32;
