@@ -39,18 +39,20 @@ impl AccountedUsage {
     }
 }
 
+/// The submissions of one flow that have no credit.
 #[derive(Default)]
-struct CreditFlow {
-    /// Of the pending submissions that have credit.
-    sent_cost: usize,
-    /// The others, oldest first. Some may no longer be pending.
-    waiting: VecDeque<IntentId>,
-    waiting_cost: usize,
+struct WaitingQueue {
+    /// Oldest first. Some may no longer be pending.
+    intent_ids: VecDeque<IntentId>,
+    cost: usize,
 }
 
 /// The flows of one connection.
 pub(super) struct Account {
-    flows: [CreditFlow; WriteCharge::FLOW_COUNT],
+    /// For each flow, the cost of the pending submissions that have credit.
+    sent_costs: [usize; WriteCharge::FLOW_COUNT],
+    /// `None` until a submission has had to wait, which keeps the usual account within three cache lines.
+    waiting: Option<Box<[WaitingQueue; WriteCharge::FLOW_COUNT]>>,
     /// For the current run of submissions.
     flow_limits: CreditLimits,
     pending_count: usize,
@@ -79,7 +81,7 @@ pub(super) struct NodeUsage {
     base_class: SentTotals,
     urgent: SentTotals,
     bulk: SentTotals,
-    /// The highest `CreditFlow::sent_cost` that a submission has caused since the last report.
+    /// The highest of `Account::sent_costs` that a submission has caused since the last report.
     largest_flow_cost: usize,
     max_pending_count: usize,
     max_pending_bytes: usize,
@@ -87,7 +89,7 @@ pub(super) struct NodeUsage {
 }
 
 pub(crate) struct Credits {
-    accounts: HashMap<ConnectionId, Box<Account>>,
+    accounts: HashMap<ConnectionId, Account>,
     usage: NodeUsage,
     leader_limit: usize,
     node_count: usize,
@@ -131,7 +133,7 @@ impl Credits {
     /// For a run of submissions that `connection_id` has sent.
     pub(super) fn open_account(&mut self, connection_id: ConnectionId) -> (&mut Account, &mut NodeUsage) {
         let limits = self.compute_limits();
-        let account = self.accounts.entry(connection_id).or_insert_with(|| Box::new(Account::new()));
+        let account = self.accounts.entry(connection_id).or_insert_with(Account::new);
         account.mark_changed(connection_id, &mut self.changed_ids);
         account.flow_limits = limits;
         (account, &mut self.usage)
@@ -146,7 +148,7 @@ impl Credits {
     pub(super) fn force_credit(&mut self, accounted: &mut AccountedUsage) {
         if !accounted.has_credit() {
             let account = self.accounts.get_mut(&accounted.connection_id).expect("a pending submission has an account");
-            account.flows[accounted.charge.get_flow_index()].waiting_cost -= accounted.charge.get_cost();
+            account.get_queue_mut(accounted.charge).cost -= accounted.charge.get_cost();
             account.add_sent_cost(accounted, &mut self.usage);
         }
     }
@@ -174,12 +176,10 @@ impl Credits {
         let limits = self.compute_limits();
         while let Some(&connection_id) = self.changed_ids.last() {
             let account = self.accounts.get_mut(&connection_id).expect("a changed account exists");
-            let mut open_flows = account
-                .flows
-                .iter_mut()
-                .enumerate()
-                .filter(|(index, flow)| flow.sent_cost < limits.get_flow_limit(*index));
-            if let Some(intent_id) = open_flows.find_map(|(_, flow)| flow.waiting.pop_front()) {
+            let queues = account.waiting.iter_mut().flat_map(|queues| queues.iter_mut()).enumerate();
+            let mut open_queues =
+                queues.filter(|(index, _)| account.sent_costs[*index] < limits.get_flow_limit(*index));
+            if let Some(intent_id) = open_queues.find_map(|(_, queue)| queue.intent_ids.pop_front()) {
                 return Some(intent_id);
             }
             self.changed_ids.pop();
@@ -251,7 +251,8 @@ impl NodeUsage {
 impl Account {
     fn new() -> Self {
         Self {
-            flows: Default::default(),
+            sent_costs: Default::default(),
+            waiting: None,
             flow_limits: CreditLimits::INITIAL,
             pending_count: 0,
             limits: CreditLimits::INITIAL,
@@ -267,7 +268,7 @@ impl Account {
     pub fn find_exceeded_limit(&self, submission: &EncodedSubmission, charge: WriteCharge) -> Option<WriteLimit> {
         let limits = if self.accepts_credit { self.highest_limits } else { self.flow_limits };
         let max_cost = limits.get_flow_limit(charge.get_flow_index());
-        let is_exceeded = self.flows[charge.get_flow_index()].waiting_cost >= max_cost;
+        let is_exceeded = self.get_queue(charge).map_or(0, |queue| queue.cost) >= max_cost;
         (is_exceeded && !submission.is_abort()).then_some(WriteLimit::ExcessCost(max_cost as u64))
     }
 
@@ -289,24 +290,33 @@ impl Account {
         usage.pending_count += 1;
         usage.pending_bytes += charge.byte_count as usize;
         let limit = self.flow_limits.get_flow_limit(charge.get_flow_index());
-        let flow = &mut self.flows[charge.get_flow_index()];
-        if (flow.sent_cost < limit && flow.waiting.is_empty()) || submission.is_abort() {
+        let is_first = self.get_queue(charge).is_none_or(|queue| queue.intent_ids.is_empty());
+        if (self.sent_costs[charge.get_flow_index()] < limit && is_first) || submission.is_abort() {
             self.add_sent_cost(&mut accounted, usage);
         } else {
-            flow.waiting.push_back(submission.get_id());
-            flow.waiting_cost += charge.get_cost();
+            let queue = self.get_queue_mut(charge);
+            queue.intent_ids.push_back(submission.get_id());
+            queue.cost += charge.get_cost();
         }
         accounted
     }
 
+    fn get_queue(&self, charge: WriteCharge) -> Option<&WaitingQueue> {
+        self.waiting.as_ref().map(|queues| &queues[charge.get_flow_index()])
+    }
+
+    fn get_queue_mut(&mut self, charge: WriteCharge) -> &mut WaitingQueue {
+        &mut self.waiting.get_or_insert_default()[charge.get_flow_index()]
+    }
+
     fn add_sent_cost(&mut self, accounted: &mut AccountedUsage, usage: &mut NodeUsage) {
-        let (cost, flow) = (accounted.charge.get_cost(), &mut self.flows[accounted.charge.get_flow_index()]);
+        let (cost, sent_cost) = (accounted.charge.get_cost(), &mut self.sent_costs[accounted.charge.get_flow_index()]);
         for totals in usage.iter_totals(accounted.charge) {
-            totals.flow_count += usize::from(flow.sent_cost == 0);
+            totals.flow_count += usize::from(*sent_cost == 0);
             totals.cost += cost;
         }
-        flow.sent_cost += cost;
-        usage.largest_flow_cost = usage.largest_flow_cost.max(flow.sent_cost);
+        *sent_cost += cost;
+        usage.largest_flow_cost = usage.largest_flow_cost.max(*sent_cost);
         accounted.has_credit = true;
     }
 
@@ -314,14 +324,14 @@ impl Account {
         self.pending_count -= 1;
         usage.pending_count -= 1;
         usage.pending_bytes -= charge.byte_count as usize;
-        let (cost, flow) = (charge.get_cost(), &mut self.flows[charge.get_flow_index()]);
         if !has_credit {
-            flow.waiting_cost -= cost;
+            self.get_queue_mut(charge).cost -= charge.get_cost();
             return;
         }
-        flow.sent_cost -= cost;
+        let (cost, sent_cost) = (charge.get_cost(), &mut self.sent_costs[charge.get_flow_index()]);
+        *sent_cost -= cost;
         for totals in usage.iter_totals(charge) {
-            totals.flow_count -= usize::from(flow.sent_cost == 0);
+            totals.flow_count -= usize::from(*sent_cost == 0);
             totals.cost -= cost;
         }
     }
@@ -333,12 +343,12 @@ impl Account {
     }
 
     fn update_client(&mut self, connection_id: ConnectionId, limits: CreditLimits, effects: &mut Effects) {
-        let is_outdated = |(index, flow): (usize, &CreditFlow)| {
+        let is_outdated = |(index, sent_cost): (usize, &usize)| {
             let (known_limit, limit) = (self.limits.get_flow_limit(index), limits.get_flow_limit(index));
             // A client that is far from its limit needs no higher one.
-            (limit < known_limit || flow.sent_cost >= known_limit / 4) && limit.abs_diff(known_limit) > known_limit / 16
+            (limit < known_limit || *sent_cost >= known_limit / 4) && limit.abs_diff(known_limit) > known_limit / 16
         };
-        if self.accepts_credit && limits != self.limits && self.flows.iter().enumerate().any(is_outdated) {
+        if self.accepts_credit && limits != self.limits && self.sent_costs.iter().enumerate().any(is_outdated) {
             (self.limits, self.highest_limits) = (limits, self.highest_limits.join(limits));
             effects.respond(connection_id, limits.to_response());
         }
