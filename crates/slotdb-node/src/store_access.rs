@@ -33,6 +33,11 @@ impl StoreAccess {
         self.is_lost.load(Relaxed)
     }
 
+    /// See [`Node::are_tables_lost`].
+    pub fn are_tables_lost(&self) -> bool {
+        self.are_tables_lost.load(Relaxed)
+    }
+
     /// See [`Node::is_isolated`].
     pub fn is_isolated(&self) -> bool {
         self.is_isolated.load(Relaxed)
@@ -42,7 +47,7 @@ impl StoreAccess {
     pub async fn wait_for_loss(&self) {
         loop {
             tokio::time::sleep(SLOW_READ_DURATION).await;
-            if self.are_tables_lost.load(Relaxed) {
+            if self.are_tables_lost() {
                 return;
             }
         }

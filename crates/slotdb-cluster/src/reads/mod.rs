@@ -121,12 +121,11 @@ impl Reads {
         read.received_log_time = log_time.add_offset_ms(-(wait.as_millis() as i64));
         let may_wait = wait < get_max_wait(&read);
         let checkpoint_position = replica.state.get_checkpoint().cursor.head.position;
-        let plan = match (plan_read((now, clock), &read, replica), read.missed_position) {
-            (Plan::Execute(_) | Plan::OpenWatch, Some(position)) if position >= checkpoint_position => {
-                self.needs_checkpoint = true;
-                Plan::Wait(
-                    "a segment with one of the values is missing, and it has found no checkpoint with that value",
-                )
+        let mut load_error = None;
+        let plan = match (plan_read((now, clock), &read, replica), &read.missed_segment) {
+            (Plan::Execute(_) | Plan::OpenWatch, Some((position, error))) if *position >= checkpoint_position => {
+                (self.needs_checkpoint, load_error) = (true, Some(error));
+                Plan::Wait("it has found no checkpoint with the values of a missing segment")
             }
             (Plan::OpenWatch, Some(_)) if read.get_watch_position() < checkpoint_position => Plan::ReadHistory,
             (plan, _) => plan,
@@ -149,8 +148,8 @@ impl Reads {
             }
             Plan::Wait(reason) => {
                 effects.counters.refusal_count += 1;
-                effects
-                    .respond(read.connection_id, read.to_response(Err(Refusal::Unavailable(reason.to_owned()).into())));
+                let cause = load_error.map_or_else(|| reason.to_owned(), |error| format!("{reason}: {error}"));
+                effects.respond(read.connection_id, read.to_response(Err(Refusal::Unavailable(cause).into())));
             }
             Plan::Execute(_)
                 if read.request.query == Query::WatchProgress && read.request.consistency == Consistency::Local =>

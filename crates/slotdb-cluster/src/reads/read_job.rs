@@ -38,7 +38,8 @@ pub struct ReadRetry {
     /// From the barrier of a `Query::WrittenHeads`.
     pub(crate) written_heads: Vec<WrittenHead>,
     /// The read has missed a segment. It waits for a checkpoint after this position, which has the value.
-    pub(crate) missed_position: Option<Position>,
+    /// The text is the error, which names the object.
+    pub(crate) missed_segment: Option<(Position, Box<str>)>,
     pub(crate) stream: Option<WatchStream>,
     /// The driver's permits for the next [`ReadJob`] of this read. They are dropped if the read must wait.
     pub permits: Option<Box<dyn Any + Send>>,
@@ -69,7 +70,7 @@ impl ReadRetry {
             skipped_head: None,
             skipped_keys: None,
             written_heads: Vec::new(),
-            missed_position: None,
+            missed_segment: None,
             stream: None,
             permits: None,
         }
@@ -173,7 +174,7 @@ impl ReadJob {
             && let Err(error) = Box::pin(snapshot.inline_watched_values(&read.request.query, &mut batches)).await
         {
             if let SegmentError::Missing(_) = error {
-                read.missed_position = read.request.query.get_watch_position();
+                read.missed_segment = Some((read.get_watch_position(), error.to_string().into()));
                 return ReadOutcome::Retry(Box::new(read));
             }
             let response = EncodedResponse::new(read.request_id, Err(Refusal::Unavailable(error.to_string()).into()));
@@ -230,7 +231,7 @@ impl ReadJob {
             Err(RequestError::Refused(Refusal::Overloaded)) => return ReadOutcome::Retry(Box::new(read)),
             Err(RequestError::Refused(Refusal::Unavailable(cause))) if snapshot.has_missing_segment() => {
                 tracing::debug!(cause, "a read waits for a newer checkpoint");
-                read.missed_position = Some(snapshot.get_checkpoint_position());
+                read.missed_segment = Some((snapshot.get_checkpoint_position(), cause.into()));
                 return ReadOutcome::Retry(Box::new(read));
             }
             Err(error) => EncodedResponse::new(request_id, Err(error)),

@@ -55,21 +55,32 @@ impl VerdictJob {
 
     /// After an error the driver closes the connection, and the client sends the intent again.
     /// `read_history` answers a read as for [`crate::Output::ReadHistory`], by the newest checkpoint in the bucket.
-    pub async fn execute<F>(self, read_history: impl Fn(ReadRequest) -> F) -> Result<ClientResponse, LoadError>
+    /// If a rejection's row is unreadable and `may_omit_row` accepts the error, the verdict has no row.
+    pub async fn execute<F>(
+        self,
+        read_history: impl Fn(ReadRequest) -> F,
+        may_omit_row: impl FnOnce(&LoadError) -> bool,
+    ) -> Result<ClientResponse, LoadError>
     where
         F: Future<Output = Result<ReadResponse, RequestError>>,
     {
-        let mut verdict = match (self.snapshot.complete_verdict(&self.verdict).await, &self.verdict.outcome) {
+        let result = match (self.snapshot.complete_verdict(&self.verdict).await, &self.verdict.outcome) {
             // The newest checkpoint has the values of a collected segment.
             (Err(error), StoredOutcome::Rejected(rejection)) if self.snapshot.has_missing_segment() => {
                 let query = Query::Get { keys: vec![(rejection.table.clone(), rejection.key.clone())] };
                 let response = read_history(create_past_read(query, self.snapshot.get_position())).await;
-                let Ok(QueryResult::Rows(mut rows)) = response.map(|response| response.result) else {
-                    return Err(error);
-                };
-                self.verdict.to_verdict(rows.pop().flatten().filter(|row| row.version < self.verdict.position))
+                match response.map(|response| response.result) {
+                    Ok(QueryResult::Rows(mut rows)) => Ok(self
+                        .verdict
+                        .to_verdict(rows.pop().flatten().filter(|row| row.version < self.verdict.position))),
+                    _ => Err(error),
+                }
             }
-            (result, _) => result?,
+            (result, _) => result,
+        };
+        let mut verdict = match result {
+            Err(error) if may_omit_row(&error) => self.verdict.to_verdict(None),
+            result => result?,
         };
         if let Some(results) = self.repeat.and_then(|repeat| repeat.batch?.find_results(verdict.position)) {
             verdict.results = results;
@@ -148,11 +159,12 @@ mod tests {
             let result = QueryResult::Rows(vec![Some(row.clone())]);
             ready(Ok(ReadResponse { position: Position(3), time: TIME, result }))
         };
-        let response = create_job().execute(read_history).now_or_never().unwrap();
+        let response = create_job().execute(read_history, |_| true).now_or_never().unwrap();
         let Ok(ClientResponse::Decided { verdict, .. }) = response else { panic!("unexpected response {response:?}") };
         assert!(matches!(verdict.outcome, Outcome::Rejected(check) if check.row == Some(row)));
 
-        let result = create_job().execute(|_| ready(Err(Refusal::Overloaded.into()))).now_or_never().unwrap();
+        let result =
+            create_job().execute(|_| ready(Err(Refusal::Overloaded.into())), |_| false).now_or_never().unwrap();
         assert!(result.unwrap_err().0.contains("segments/00000000000000000001-"));
     }
 }

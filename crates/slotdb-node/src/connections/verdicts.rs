@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_cluster::VerdictJob;
+use slotdb_lsm::LoadError;
 use slotdb_store::{CheckpointService, LogEnd};
 
 use crate::clients::SharedOutput;
@@ -37,8 +38,14 @@ async fn run_verdict_job(context: Arc<Context>, service: CheckpointService, outp
     let Some((connection_permit, _node_permit)) = permits else { return };
     let check = job.repeat.clone().zip(output.lock().get_filter());
     let end = LogEnd { catalog: job.catalog.clone(), head: job.head, log_time: job.log_time };
+    // If this node can use the store, no other node could read the row either.
+    let may_omit_row = |error: &LoadError| {
+        let has_store = !context.store_access.is_lost() && !context.store_access.are_tables_lost();
+        has_store.then(|| tracing::warn!(%error, "a rejection is sent without its row")).is_some()
+    };
     let execution = async {
-        let result = job.execute(|request| service.read_current_history(request, received_at, &end)).await;
+        let result =
+            job.execute(|request| service.read_current_history(request, received_at, &end), may_omit_row).await;
         let response = result.map_err(|error| error.to_string())?;
         let Some((repeat, filter)) = check else { return Ok(response) };
         filter.check_repeat(response, repeat).await.map_err(|error| error.to_string())

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use slotdb::{ChangeKind, Consistency, Database, KeyRange, Position, Scan, Value};
+use slotdb::{ChangeKind, Consistency, Database, FailureReason, KeyRange, Outcome, Position, Scan, Value};
 use slotdb_backup::{LogPoint, back_up_database, extend_backup, restore_database, seal_database, verify_database};
 use slotdb_checkpoint::{CheckpointBucket, StorageError};
 use slotdb_cluster::SegmentPolicy;
@@ -190,4 +190,22 @@ async fn purge_finishes_after_the_segments_are_deleted() {
     }
     assert_eq!(list_segments(&open_client(&emulator, "db")).await, [""; 0]);
     assert_round(&database, 1).await;
+}
+
+#[tokio::test]
+async fn lost_segment_is_named_by_a_read_and_leaves_a_rejection_without_its_row() {
+    let emulator = start_emulator();
+    let (node, _, _) = start_database(&emulator, NO_CHECKPOINT_AGE).await;
+    node.shutdown().await.unwrap();
+    let client = open_client(&emulator, "db");
+    client.delete_objects(list_segments(&client).await).await.unwrap();
+    let nodes = [start_segment_node(&emulator, "db", NO_CHECKPOINT_AGE).await];
+    let database = connect_client(&nodes).await.with_timeout(Duration::from_secs(10));
+
+    let verdict = database.transaction().check_absent(TABLE, 7).put(TABLE, 7, vec![1]).commit().await.unwrap();
+    let Outcome::Rejected(check) = verdict.outcome else { panic!("unexpected verdict {verdict:?}") };
+    assert_eq!((check.reason, check.row), (FailureReason::RowExists, None));
+
+    let error = database.get(TABLE, 7).await.unwrap_err().to_string();
+    assert!(error.contains("object segments/"), "{error}");
 }

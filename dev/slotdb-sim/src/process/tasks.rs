@@ -162,7 +162,7 @@ impl Tasks {
         self.start_task(async move {
             let history = &history;
             let read_history = |request| async move { history.execute_read(&request).await };
-            TaskResult::Verdict(job.get_connection_id(), job.execute(read_history).await)
+            TaskResult::Verdict(job.get_connection_id(), job.execute(read_history, |_| false).await)
         });
     }
 
