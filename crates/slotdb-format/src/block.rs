@@ -439,7 +439,8 @@ impl<'a> RecordRef<'a> {
         }
     }
 
-    fn get_visible_until(self) -> Timestamp {
+    /// The record is a row at the log times before this one.
+    pub fn get_visible_until(self) -> Timestamp {
         match self {
             Self::Json { expires_at, .. } | Self::Bytes { expires_at, .. } => expires_at.unwrap_or(Timestamp(u64::MAX)),
             Self::Tombstone { .. } | Self::Removed => Timestamp(0),

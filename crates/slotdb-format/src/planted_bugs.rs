@@ -122,6 +122,8 @@ pub enum PlantedBug {
     HistoryPassesDrop,
     /// An open watch continues although its node has skipped batches.
     PushSkipsGap,
+    /// A cached page gets only the writes of the layers that began after its position.
+    CachedPageSkipsSealedLayer,
     /// An open watch is given back to the node without telling its client.
     ProgressOvertakesPage,
     /// A client applies the progress messages of a new connection to the watches of the previous one.

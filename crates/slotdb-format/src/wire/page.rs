@@ -109,9 +109,18 @@ impl EncodedPage {
 
     #[inline]
     pub fn append_encoded_row(&mut self, encoded: &[u8], visible_until: Timestamp) {
+        self.append_encoded_rows(encoded, 1, visible_until);
+    }
+
+    #[inline]
+    pub fn append_encoded_rows(&mut self, encoded: &[u8], row_count: usize, visible_until: Timestamp) {
         self.rows.extend_from_slice(encoded);
-        self.row_count += 1;
+        self.row_count += row_count;
         self.visible_until = self.visible_until.min(visible_until);
+    }
+
+    pub fn get_encoded_rows(&self) -> &[u8] {
+        &self.rows
     }
 
     pub fn append_row(&mut self, row: &Row) {

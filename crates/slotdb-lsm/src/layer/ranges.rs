@@ -28,6 +28,8 @@ const LEAVES_PER_LOCK: usize = 32;
 const MAX_SKIPPED_LEAVES: usize = 1024;
 /// The sorting steps of one [`Layer::scan`].
 const MAX_SCAN_STEPS: usize = 8;
+/// The keys that one [`Layer::list_changes`] returns.
+const MAX_LISTED_CHANGES: usize = 256;
 /// The unsorted rows that one [`Layer::find_change`] examines.
 const MAX_UNSORTED_ROWS: usize = 16_384;
 /// A leaf with more key and value bytes caches no block, and a block built for one scan ends past
@@ -140,6 +142,32 @@ impl Layer {
             Some(row) => Ok(Some(Bytes::copy_from_slice(row.get_key()))),
             None => unsorted.next().map_or(Ok(None), |_| Err(Unsorted)),
         }
+    }
+
+    /// The state at `position` of each key in `range` that was written after `after` and by then. `None` if finding
+    /// them costs about as much as a scan, or if a value is in a segment.
+    pub fn list_changes(
+        &self,
+        keyspace: KeyspaceId,
+        range: &KeyRange,
+        after: Position,
+        position: Position,
+    ) -> Option<Vec<(&[u8], RecordRef<'_>)>> {
+        let end_id = self.rows.find_first_id_after(position, self.get_end_id());
+        let first_id = self.rows.find_first_id_after(after, self.get_end_id());
+        let mut changes = Vec::new();
+        let Some(range) = TreeRange::new(range).filter(|_| first_id < end_id) else { return Some(changes) };
+        let orders = (0..MAX_SCAN_STEPS).find_map(|_| self.lock_sorted(keyspace, end_id).ok())?;
+        let order = orders.keyspaces.get(&keyspace).filter(|order| order.last_id >= first_id);
+        let mut leaves = order.into_iter().flat_map(|order| order.iter_leaves(&range));
+        for leaf in leaves.by_ref().take(LEAVES_PER_LOCK).filter(|leaf| leaf.last_id >= first_id) {
+            let ids = leaf.iter_ids(Some(&range)).filter(|id| *id >= first_id);
+            let rows = ids.filter_map(|id| self.rows.find_version(self.rows.get(id), position));
+            for (_, key, record) in rows.filter(|row| row.id >= first_id).map(Row::to_parts) {
+                changes.push((key, record.ok().filter(|_| changes.len() < MAX_LISTED_CHANGES)?));
+            }
+        }
+        leaves.next().is_none().then_some(changes)
     }
 
     /// Locks the orders if at most one step sorts every row of `keyspace` below `end_id`.

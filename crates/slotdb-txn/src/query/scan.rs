@@ -5,10 +5,10 @@ use slotdb_format::block::{Record, RowBlock};
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::{MAX_PAGE_BYTES, MAX_PAGE_ROWS};
 use slotdb_format::log::StateKey;
-use slotdb_format::model::{Insert, InvalidInput, Query, Selection};
+use slotdb_format::model::{Insert, InvalidInput, KeyRange, Query, Selection};
 use slotdb_format::wire::{EncodedPage, Refusal, RequestError};
 use slotdb_lsm::table::ReadPriority;
-use slotdb_lsm::{BaseReader, HeaderReader, LoadError, ScanRequest, Scanner, break_if, yield_once};
+use slotdb_lsm::{BaseReader, HeaderReader, LoadError, PageCache, ScanRequest, Scanner, break_if, yield_once};
 
 use super::page::{MAX_SCANNED_BYTES, PageBuilder};
 use super::rows::{MAX_CONCURRENT_LOOKUPS, ReserveBytes, RowReader, UnfoldedRecords};
@@ -36,6 +36,10 @@ impl Snapshot {
         let keyspace = index.map_or(table.keyspace, |index| index.keyspace);
         let request = ScanRequest { keyspace, range: range.clone(), is_reverse: *is_reverse, limit: *limit as usize };
         let unfolded = self.collect_unfolded_records(unfolded);
+        let is_plain = index.is_none() && selection.is_none() && unfolded.keys().all(|key| key.keyspace != keyspace);
+        if let Some(pages) = self.stack.pages.as_deref().filter(|_| is_plain) {
+            return self.scan_with_cache(pages, &request, reserve_bytes).await;
+        }
         let builder = PageBuilder::new(selection.as_deref(), request.limit);
         let Some(index) = index else {
             // A tombstone whose key a purge has hashed hides nothing from a scan.
@@ -43,7 +47,7 @@ impl Snapshot {
                 true => Box::pin(self.select_unstored_records(keyspace, &unfolded)).await?,
                 false => unfolded,
             };
-            return self.scan_rows(&request, &unfolded, builder, reserve_bytes).await;
+            return Box::pin(self.scan_rows(&request, &unfolded, builder, reserve_bytes)).await;
         };
         let unfolded_entries = Box::pin(self.collect_unfolded_entries(index, table, &unfolded)).await?;
         // An entry expires with its row, so a count without a filter reads no row.
@@ -65,6 +69,29 @@ impl Snapshot {
     /// `request` is a range of an index. Each row of the page is an entry; see `Row::get_indexed_key`.
     pub async fn scan_index_entries(&self, request: &ScanRequest) -> Result<EncodedPage, RequestError> {
         self.scan_rows(request, &UnfoldedRecords::new(), PageBuilder::new(None, request.limit), &mut |_| true).await
+    }
+
+    async fn scan_with_cache(
+        &self,
+        pages: &PageCache,
+        request: &ScanRequest,
+        reserve_bytes: ReserveBytes<'_>,
+    ) -> Result<EncodedPage, RequestError> {
+        let Some(page) = pages.read_page(request, self.get_visible_layers(), (self.position, self.time)) else {
+            let builder = PageBuilder::new(None, request.limit);
+            let page = Box::pin(self.scan_rows(request, &UnfoldedRecords::new(), builder, reserve_bytes)).await?;
+            pages.insert_page(request, (self.position, self.time), &page);
+            return Ok(page);
+        };
+        // The blocks stay warm for the scan that follows an eviction.
+        let KeyRange { start, end } = &request.range;
+        let (first_key, last_key) = match &page.remaining {
+            Some(remaining) if request.is_reverse => (&remaining.end, end),
+            Some(remaining) => (start, &remaining.start),
+            None => (start, end),
+        };
+        self.stack.checkpoint.reader.record_scan(request.keyspace, first_key, last_key);
+        reserve_bytes(page.get_size_bytes()).then_some(page).ok_or(Refusal::Overloaded.into())
     }
 
     async fn scan_rows(

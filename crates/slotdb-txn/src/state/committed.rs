@@ -10,8 +10,8 @@ use slotdb_format::ids::{IntentId, KeyspaceId, Position};
 use slotdb_format::log::{Batch, CommittedBatch, LogCursor};
 use slotdb_format::model::{Insert, InvalidInput};
 use slotdb_format::time::Timestamp;
-use slotdb_lsm::Layer;
 use slotdb_lsm::segments::{NoSegments, SegmentReader};
+use slotdb_lsm::{Layer, PageExpiry};
 
 use super::snapshot::LayerStack;
 use crate::keyspace::CONFLICTS;
@@ -50,7 +50,12 @@ impl State {
     pub fn new(checkpoint: Checkpoint) -> Self {
         let (position, time) = (checkpoint.get_position(), checkpoint.cursor.head.time);
         let catalog = checkpoint.catalog.clone();
-        let stack = LayerStack::new(checkpoint, vec![Arc::new(Layer::new(position, 0))], Arc::new(NoSegments));
+        let stack = LayerStack::new(
+            checkpoint,
+            vec![Arc::new(Layer::new(position, 0))],
+            Arc::new(NoSegments),
+            Some(Arc::default()),
+        );
         Self {
             catalogs: [(position, catalog.clone())].into(),
             view: StateView {
@@ -69,8 +74,8 @@ impl State {
 
     /// Until this is called, reading a value that a batch holds by reference fails.
     pub fn set_segment_reader(&mut self, segments: Arc<dyn SegmentReader>) {
-        let LayerStack { checkpoint, layers, .. } = &*self.view.head.stack;
-        self.view.head.stack = LayerStack::new(checkpoint.clone(), layers.clone(), segments);
+        let LayerStack { checkpoint, layers, pages, .. } = &*self.view.head.stack;
+        self.view.head.stack = LayerStack::new(checkpoint.clone(), layers.clone(), segments, pages.clone());
     }
 
     pub fn get_segment_reader(&self) -> &Arc<dyn SegmentReader> {
@@ -193,7 +198,9 @@ impl State {
         let history_start = self.view.get_history_start();
         self.view.times.remove_most_before(history_start);
         let released_catalogs = Vec::from_iter(self.catalogs.drain(..self.find_catalog_index(position)));
-        Box::new((previous_stack, released_layers, released_catalogs))
+        // An older page may have rows that the checkpoint has erased.
+        let page_expiry = previous_stack.pages.clone().map(|pages| PageExpiry(pages, position));
+        Box::new((previous_stack, released_layers, released_catalogs, page_expiry))
     }
 
     /// A copy for a [`crate::Sequencer`], which may run on another thread.
@@ -285,11 +292,12 @@ impl State {
         self.sealed_bytes = self.view.sealed_layers.iter().map(|sealed| sealed.get_memory_bytes()).sum();
         let sealed_layers = self.view.sealed_layers.iter().rev().map(|sealed| sealed.layer.clone());
         let layers = std::iter::once(unsealed_layer).chain(sealed_layers).collect();
+        let pages = self.view.head.stack.pages.clone();
         let stack = match checkpoint.get_position() == self.get_checkpoint().get_position()
             && Arc::ptr_eq(&checkpoint.reader, &self.get_checkpoint().reader)
         {
-            true => Arc::new(LayerStack { checkpoint, layers, values: self.view.head.stack.values.clone() }),
-            false => LayerStack::new(checkpoint, layers, self.get_segment_reader().clone()),
+            true => Arc::new(LayerStack { checkpoint, layers, values: self.view.head.stack.values.clone(), pages }),
+            false => LayerStack::new(checkpoint, layers, self.get_segment_reader().clone(), pages),
         };
         std::mem::replace(&mut self.view.head.stack, stack)
     }

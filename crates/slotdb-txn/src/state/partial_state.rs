@@ -47,7 +47,7 @@ impl PartialState {
 
     /// The snapshot at `head`, which has `catalog`. It is right only for the needed keys.
     pub fn to_snapshot(&self, head: LogHead, catalog: Arc<Catalog>) -> Snapshot {
-        let stack = LayerStack::new(self.checkpoint.clone(), vec![self.layer.clone()], Arc::new(NoSegments));
+        let stack = LayerStack::new(self.checkpoint.clone(), vec![self.layer.clone()], Arc::new(NoSegments), None);
         Snapshot { stack, catalog, position: head.position, time: head.time }
     }
 }

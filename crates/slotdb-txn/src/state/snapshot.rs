@@ -7,7 +7,7 @@ use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::{LoggedValue, StateKey};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::segments::{SegmentReader, ValueRequest, ValueSource};
-use slotdb_lsm::{KeyHash, Layer, LoadError, ScanRequest, Scanner};
+use slotdb_lsm::{KeyHash, Layer, LoadError, PageCache, ScanRequest, Scanner};
 
 use crate::load::base_reads::{load_records, select_priority};
 use crate::{Catalog, Checkpoint};
@@ -18,12 +18,19 @@ pub(crate) struct LayerStack {
     pub layers: Vec<Arc<Layer>>,
     /// That of `checkpoint`.
     pub values: Arc<ValueSource>,
+    /// Shared by all stacks of one state.
+    pub pages: Option<Arc<PageCache>>,
 }
 
 impl LayerStack {
-    pub fn new(checkpoint: Checkpoint, layers: Vec<Arc<Layer>>, segments: Arc<dyn SegmentReader>) -> Arc<Self> {
+    pub fn new(
+        checkpoint: Checkpoint,
+        layers: Vec<Arc<Layer>>,
+        segments: Arc<dyn SegmentReader>,
+        pages: Option<Arc<PageCache>>,
+    ) -> Arc<Self> {
         let values = ValueSource::new(segments, checkpoint.reader.clone(), checkpoint.get_position());
-        Arc::new(Self { checkpoint, layers, values: values.into() })
+        Arc::new(Self { checkpoint, layers, values: values.into(), pages })
     }
 }
 

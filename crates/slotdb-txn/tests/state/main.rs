@@ -12,6 +12,7 @@ mod hashed_keys;
 mod index_options;
 mod indexes;
 mod model;
+mod page_cache;
 mod prepared;
 mod purge_probes;
 mod random_histories;
