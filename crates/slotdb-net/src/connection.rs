@@ -59,12 +59,23 @@ impl Connection {
     pub async fn accept(stream: TcpStream, tls: Option<&ServerTls>) -> Result<Self, NetError> {
         stream.set_nodelay(true)?;
         match tls {
+            Some(_) => Self::accept_over(stream, tls).await,
+            None => Ok(Self::from_tcp(stream)),
+        }
+    }
+
+    /// Like [`Self::accept`], over a stream that wraps a socket with `TCP_NODELAY`.
+    pub async fn accept_over(
+        stream: impl AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static,
+        tls: Option<&ServerTls>,
+    ) -> Result<Self, NetError> {
+        match tls {
             Some(tls) => {
                 let has_new_ciphertext = Arc::<AtomicBool>::default();
                 let stream = observe_input(stream, has_new_ciphertext.clone());
                 Ok(Self::from_tls(tls.accept(stream).await?, has_new_ciphertext))
             }
-            None => Ok(Self::from_tcp(stream)),
+            None => Ok(Self::from_stream(stream)),
         }
     }
 

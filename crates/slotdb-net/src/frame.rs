@@ -18,11 +18,14 @@ use slotdb_format::limits::MAX_FRAME_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::NetError;
+use crate::spare_buffers::{acquire_spare_buffer, release_spare_buffer};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 const MIN_READ_BYTES: usize = 4 << 10;
 /// An empty buffer with a larger capacity is released.
 const RETAINED_CAPACITY_BYTES: usize = 512 << 10;
+/// A connection keeps the small buffer of shorter frames.
+const MIN_SPARE_FRAME_BYTES: usize = 1 << 10;
 /// Shorter trailing bytes are copied, which costs less than the system call that sharing them adds.
 const MIN_SHARED_BYTES: usize = 64 << 10;
 
@@ -120,8 +123,10 @@ impl FrameReader {
     pub fn poll_fill_buffer(&mut self, context: &mut Context<'_>) -> Poll<Result<(), NetError>> {
         self.buffer.drain(..std::mem::take(&mut self.offset));
         release_if_oversized(&mut self.buffer);
+        acquire_spare_buffer(&mut self.buffer);
         self.buffer.reserve(MIN_READ_BYTES);
         let poll = pin!(self.source.read_buf(&mut self.buffer)).poll(context);
+        release_spare_buffer(&mut self.buffer);
         if self.has_new_ciphertext.as_ref().is_some_and(|flag| flag.swap(false, Ordering::Relaxed)) && poll.is_pending()
         {
             self.has_partial_record = true;
@@ -129,7 +134,10 @@ impl FrameReader {
         }
         let result = ready!(poll);
         self.has_partial_record = false;
-        if self.buffer.len() == self.buffer.capacity() && self.buffer.len() < RETAINED_CAPACITY_BYTES / 4 {
+        if !self.buffer.is_empty()
+            && self.buffer.len() == self.buffer.capacity()
+            && self.buffer.len() < RETAINED_CAPACITY_BYTES / 4
+        {
             // The read was limited by the buffer, so the next one gets a larger buffer.
             self.buffer.reserve(self.buffer.len());
         }
@@ -204,6 +212,9 @@ impl FrameWriter {
     /// Queues an encoded message of at most [`MAX_FRAME_BYTES`].
     pub fn queue_frame_body(&mut self, body: &[u8]) {
         assert!(body.len() <= MAX_FRAME_BYTES, "a frame body of {} bytes exceeds the limit", body.len());
+        if body.len() >= MIN_SPARE_FRAME_BYTES {
+            acquire_spare_buffer(&mut self.buffer);
+        }
         self.queue_frames(&(body.len() as u32).to_le_bytes());
         self.queue_frames(body);
     }
@@ -238,6 +249,7 @@ impl FrameWriter {
         }
         self.buffer.clear();
         self.offset = 0;
+        release_spare_buffer(&mut self.buffer);
         release_if_oversized(&mut self.buffer);
         Pin::new(&mut self.sink).poll_flush(context).map_err(NetError::from)
     }

@@ -10,6 +10,7 @@ mod dial;
 mod error;
 mod frame;
 mod origin;
+mod spare_buffers;
 mod timer;
 mod tls;
 mod token_file;

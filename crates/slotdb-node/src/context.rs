@@ -81,12 +81,13 @@ impl Context {
         store_proxy: StoreProxy,
     ) -> Arc<Self> {
         let cancellation = CancellationToken::new();
+        let connection_runtimes = runtimes.list_connection_runtimes();
         Arc::new_cyclic(|context| Self {
             peer_client: Arc::new(RequestClient::new(context.clone())),
             jobs: OnceLock::new(),
             inputs: InputQueue::default(),
-            clients: ClientRegistry::new(runtimes.client.metrics().num_workers()),
-            reads: ReadExecutor::new(runtimes.client.metrics().num_workers(), runtimes.read.metrics().num_workers()),
+            reads: ReadExecutor::new(connection_runtimes.len(), runtimes.read.metrics().num_workers()),
+            clients: ClientRegistry::new(connection_runtimes),
             identity: Identity::new(database_id, &options),
             watched_addresses: Mutex::default(),
             zonal,
@@ -113,6 +114,7 @@ impl Context {
         })
     }
 
+    /// For a peer link. Clients have their own ids.
     pub fn allocate_connection_id(&self) -> ConnectionId {
         ConnectionId(self.connection_count.fetch_add(1, Relaxed))
     }

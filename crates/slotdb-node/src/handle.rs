@@ -88,7 +88,7 @@ async fn open_node(
     };
     let collector = context.statistics.clone().collect_windows(checkpoints.service.clone());
     context.spawn_essential_task(&context.runtimes.background, "statistics", collector);
-    context.spawn_client_task(context.statistics.clone().probe_scheduling_delay());
+    context.spawn_task(&context.clients.runtimes[0], context.statistics.clone().probe_scheduling_delay());
     let clock = Clock::new(faults.clock_offset_ms);
     let config = NodeConfig {
         database_id,

@@ -48,8 +48,10 @@ pub struct NodeOptions {
 /// Separate runtimes keep commits from queueing behind client requests or checkpoint encoding.
 #[derive(Clone, Debug)]
 pub struct Runtimes {
-    /// Client connections and loads.
+    /// Handshakes, in-process connections and loads.
     pub client: Handle,
+    /// Each has one thread, and serves a share of the clients' sockets. If there is none, `client` does.
+    pub connections: Vec<Handle>,
     /// Gets and scans, which would otherwise delay the verdicts queued behind them.
     pub read: Handle,
     /// Log requests and links to other nodes.
@@ -62,9 +64,19 @@ impl Runtimes {
     pub(crate) fn from_current() -> Self {
         Self {
             client: Handle::current(),
+            connections: Vec::new(),
             read: Handle::current(),
             commit: Handle::current(),
             background: Handle::current(),
+        }
+    }
+
+    /// One element for each thread that serves sockets of clients.
+    pub(crate) fn list_connection_runtimes(&self) -> Vec<Handle> {
+        const MAX_SHARED_THREADS: usize = 8;
+        match self.connections.is_empty() {
+            true => vec![self.client.clone(); self.client.metrics().num_workers().min(MAX_SHARED_THREADS)],
+            false => self.connections.clone(),
         }
     }
 }

@@ -8,11 +8,12 @@ use anyhow::Context;
 use futures::future::{join_all, select_all, try_join_all};
 use slotdb_http::HttpServer;
 use slotdb_node::{NodeHandle, Runtimes};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::signals::StopSignals;
 
-/// More client threads than this only add wake-ups, because one thread sequences all requests.
+/// More threads than these only add wake-ups, because one thread sequences all requests.
+const MAX_DEFAULT_CONNECTION_THREADS: usize = 4;
 const MAX_DEFAULT_THREADS: usize = 6;
 const MAX_COMMIT_THREADS: usize = 3;
 const BACKGROUND_THREADS: usize = 2;
@@ -27,12 +28,15 @@ pub fn run_nodes<F: Future<Output = anyhow::Result<(Vec<NodeHandle>, Vec<HttpSer
     start_nodes: impl FnOnce(Runtimes) -> F,
 ) -> anyhow::Result<()> {
     let core_count = std::thread::available_parallelism().map_or(2, usize::from);
+    let connection_thread_count = thread_count.map_or(core_count.min(MAX_DEFAULT_CONNECTION_THREADS), usize::from);
     let thread_count = thread_count.map_or(core_count.min(MAX_DEFAULT_THREADS), usize::from);
-    let client = create_runtime("slotdb-client", thread_count)?;
+    let client = create_runtime("slotdb-task", thread_count)?;
     let read = create_runtime("slotdb-read", thread_count)?;
     let commit = create_runtime("slotdb-commit", thread_count.min(MAX_COMMIT_THREADS))?;
     let background = create_runtime("slotdb-storage", thread_count.min(BACKGROUND_THREADS))?;
+    let connections: Result<_, _> = (0..connection_thread_count).map(|_| start_connection_thread()).collect();
     let runtimes = Runtimes {
+        connections: connections.context("cannot start the slotdb-client threads")?,
         client: client.handle().clone(),
         read: read.handle().clone(),
         commit: commit.handle().clone(),
@@ -87,4 +91,12 @@ fn print_addresses(
 fn create_runtime(name: &str, thread_count: usize) -> anyhow::Result<Runtime> {
     let runtime = Builder::new_multi_thread().worker_threads(thread_count).thread_name(name).enable_all().build();
     runtime.with_context(|| format!("cannot start the {name} threads"))
+}
+
+/// The thread ends with the process. See `journal/connection-threads.md`.
+fn start_connection_thread() -> std::io::Result<Handle> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    let run_tasks = move || runtime.block_on(std::future::pending::<()>());
+    std::thread::Builder::new().name("slotdb-client".to_owned()).spawn(run_tasks).map(|_| handle)
 }

@@ -49,7 +49,7 @@ pub struct ServeArgs {
     /// Cache checkpoint data on disk here. The directory may be lost at any time.
     #[arg(long, env = "SLOTDB_CACHE_DIRECTORY", value_name = "PATH")]
     cache_directory: Option<PathBuf>,
-    /// Threads for client connections and reads [default: the core count, at most 6].
+    /// Threads for client connections and reads [default: the core count, at most 4 and 6].
     #[arg(long, env = "SLOTDB_THREADS", value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
     #[command(flatten)]

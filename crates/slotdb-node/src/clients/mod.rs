@@ -5,13 +5,14 @@ mod latency;
 mod output;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Waker;
 
 use parking_lot::Mutex;
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::ConnectionId;
 use slotdb_net::FrameWriter;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 pub use self::filter::{FilterResult, ResponseFilter};
@@ -21,7 +22,6 @@ pub use self::output::{ClientOutput, ReadAdmission, ReadKind};
 use crate::budget::BufferBudget;
 use crate::statistics::ResponseMeter;
 
-const MAX_SHARDS: usize = 8;
 const BUFFER_BUDGET_BYTES: usize = 512 << 20;
 const READ_BUDGET_BYTES: usize = 256 << 20;
 /// About 700,000 watches of one short range.
@@ -31,7 +31,10 @@ const NODE_VERDICT_PERMITS: usize = 256;
 pub type SharedOutput = Arc<Mutex<ClientOutput>>;
 
 pub struct ClientRegistry {
+    /// One for each of `runtimes`, with the connections that it serves.
     shards: Box<[Mutex<HashMap<ConnectionId, SharedOutput>>]>,
+    pub runtimes: Vec<Handle>,
+    client_count: AtomicU64,
     /// Incomplete input frames and unsent output.
     pub buffer_budget: Arc<BufferBudget>,
     /// Requests that the driver refused, unknown to the state machine.
@@ -44,9 +47,11 @@ pub struct ClientRegistry {
 }
 
 impl ClientRegistry {
-    pub fn new(worker_count: usize) -> Self {
+    pub fn new(runtimes: Vec<Handle>) -> Self {
         Self {
-            shards: (0..worker_count.clamp(1, MAX_SHARDS)).map(|_| Mutex::default()).collect(),
+            shards: runtimes.iter().map(|_| Mutex::default()).collect(),
+            runtimes,
+            client_count: AtomicU64::new(0),
             buffer_budget: BufferBudget::new(BUFFER_BUDGET_BYTES),
             refusal_count: Arc::default(),
             verdict_permits: Semaphore::new(NODE_VERDICT_PERMITS),
@@ -54,6 +59,15 @@ impl ClientRegistry {
             read_budget: BufferBudget::new(READ_BUDGET_BYTES),
             watch_budget: BufferBudget::new(WATCH_BUDGET_BYTES),
         }
+    }
+
+    /// Consecutive ids belong to different runtimes.
+    pub fn allocate_client_id(&self) -> ConnectionId {
+        ConnectionId(self.client_count.fetch_add(1, Relaxed))
+    }
+
+    pub fn get_runtime(&self, connection_id: ConnectionId) -> &Handle {
+        &self.runtimes[self.get_shard_index(connection_id)]
     }
 
     /// `waker` wakes the connection's task, which must then call [`ClientOutput::flush`].
@@ -80,10 +94,6 @@ impl ClientRegistry {
 
     pub fn find_output(&self, connection_id: ConnectionId) -> Option<SharedOutput> {
         self.shards[self.get_shard_index(connection_id)].lock().get(&connection_id).cloned()
-    }
-
-    pub fn get_shard_count(&self) -> usize {
-        self.shards.len()
     }
 
     pub fn get_shard_index(&self, connection_id: ConnectionId) -> usize {

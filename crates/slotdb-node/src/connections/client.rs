@@ -20,10 +20,12 @@ use slotdb_format::wire::{
     ClientRequest, ClientResponse, Refusal, RequestError, RequestFrame, decode_request_frame, validate_application_name,
 };
 use slotdb_net::{Connection, FrameReader, NetError};
-use tokio::time::{Instant, Interval, MissedTickBehavior};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::STALL_TIMEOUT;
 use super::named_filter::NamedFilter;
+use super::rare_events::RareEvents;
 use super::submissions::{CheckedSubmissions, SubmissionChecker};
 use crate::Access;
 use crate::budget::{Reservation, get_metered_bytes};
@@ -62,18 +64,27 @@ enum CloseReason {
     Overloaded,
     #[error("the token was removed, or its rights changed")]
     Revoked,
+    #[error("the node has stopped")]
+    Stopped,
 }
 
-pub async fn serve_client(context: &Arc<Context>, connection: Connection, grant: Grant, label: Arc<ClientLabel>) {
+pub async fn serve_client(
+    context: &Arc<Context>,
+    connection_id: ConnectionId,
+    connection: Connection,
+    grant: Grant,
+    label: Arc<ClientLabel>,
+) {
     let Grant { access, owner, granted_at, revocation, .. } = grant;
     let (meter, response_meter) = context.statistics.create_meters(label);
-    let connection_id = context.allocate_connection_id();
     let filter = NamedFilter::for_access(context, connection_id, &access, owner);
     let output_filter = filter.clone().map(|filter| filter as _);
     let adapter = NodeAdapter::for_version(connection.protocol_version);
     let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
-    let mut stall_timer = tokio::time::interval_at(Instant::now() + STALL_TIMEOUT, STALL_TIMEOUT);
-    stall_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    // A token that all connections poll would make them contend for its lock.
+    let tokens = [revocation.child_token(), context.client_cancellation.child_token()];
+    let mut interruption = RareEvents::new(wait_for_interruption(tokens.clone()), waker.clone());
+    let task_waker = waker.clone();
     let mut client_connection = ClientConnection {
         context,
         connection_id,
@@ -97,15 +108,30 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, grant:
         input_reservation: Reservation::new(context.clients.buffer_budget.clone()),
         events: Vec::new(),
         first_read_at: None,
-        stall_timer,
-        input_bytes_at_tick: None,
+        input_bytes_at_check: None,
         sent_bytes_when_blocked: None,
     };
     client_connection.output.lock().adapter = adapter;
-    let session = poll_fn(|task| client_connection.poll_connection(task));
-    // A token that all connections poll would make them contend for its lock.
-    let Err(reason) = revocation.child_token().run_until_cancelled(session).await.unwrap_or(Err(CloseReason::Revoked));
+    let session = poll_fn(|task| {
+        while let Poll::Ready(result) = interruption.poll_if_woken() {
+            result?;
+            client_connection.check_progress()?;
+            interruption = RareEvents::new(wait_for_interruption(tokens.clone()), task_waker.clone());
+        }
+        client_connection.poll_connection(task)
+    });
+    let Err(reason) = session.await;
     tracing::debug!(%connection_id, %reason, "a client connection closed");
+}
+
+/// Returns `Ok` when it is time to check the connection's progress.
+async fn wait_for_interruption([revocation, cancellation]: [CancellationToken; 2]) -> Result<(), CloseReason> {
+    tokio::select! {
+        biased;
+        () = revocation.cancelled() => Err(CloseReason::Revoked),
+        () = cancellation.cancelled() => Err(CloseReason::Stopped),
+        () = tokio::time::sleep(STALL_TIMEOUT) => Ok(()),
+    }
 }
 
 struct ClientConnection<'a> {
@@ -130,18 +156,14 @@ struct ClientConnection<'a> {
     events: Vec<SizedEvent>,
     /// When the first read of the current run of frames was started here.
     first_read_at: Option<std::time::Instant>,
-    stall_timer: Interval,
-    /// The size of the incomplete frame at the last tick of `stall_timer`, if none has completed since.
-    input_bytes_at_tick: Option<usize>,
-    /// The output's progress at the last tick, if it had unsent bytes.
+    /// The size of the incomplete frame at the last check of the progress, if none has completed since.
+    input_bytes_at_check: Option<usize>,
+    /// The output's progress at that check, if it had unsent bytes.
     sent_bytes_when_blocked: Option<u64>,
 }
 
 impl ClientConnection<'_> {
     fn poll_connection(&mut self, task: &mut task::Context<'_>) -> Poll<Result<std::convert::Infallible, CloseReason>> {
-        while self.stall_timer.poll_tick(task).is_ready() {
-            self.check_progress()?;
-        }
         let mut handled_bytes = 0;
         loop {
             handled_bytes += self.handle_frames(task)?;
@@ -188,11 +210,11 @@ impl ClientConnection<'_> {
         let output = self.output.lock();
         let sent_bytes = (output.get_queued_bytes() > 0).then(|| output.get_sent_bytes());
         let input_bytes = self.reader.get_buffered_bytes();
-        let is_input_stalled = self.input_bytes_at_tick.is_some_and(|bytes| input_bytes < bytes + MIN_UPLOAD_BYTES);
+        let is_input_stalled = self.input_bytes_at_check.is_some_and(|bytes| input_bytes < bytes + MIN_UPLOAD_BYTES);
         if is_input_stalled || (sent_bytes.is_some() && sent_bytes == self.sent_bytes_when_blocked) {
             return Err(CloseReason::Stalled);
         }
-        self.input_bytes_at_tick = (sent_bytes.is_none() && input_bytes > 0).then_some(input_bytes);
+        self.input_bytes_at_check = (sent_bytes.is_none() && input_bytes > 0).then_some(input_bytes);
         self.sent_bytes_when_blocked = sent_bytes;
         Ok(())
     }
@@ -210,7 +232,7 @@ impl ClientConnection<'_> {
                 })
             };
             let Some(frame) = self.reader.decode_buffered_with(decode_body)? else { break };
-            self.input_bytes_at_tick = None;
+            self.input_bytes_at_check = None;
             match frame {
                 RequestFrame::Submit { submission, route, accepts_credit, is_never_stored } => {
                     self.accepts_credit |= accepts_credit;

@@ -6,8 +6,10 @@
 mod client;
 mod dial;
 mod link_frames;
+mod movable_socket;
 mod named_filter;
 mod peer;
+mod rare_events;
 mod requests;
 mod responses;
 mod submissions;
@@ -34,6 +36,7 @@ pub use responses::ResponseBatcher;
 pub use verdicts::start_verdict_job;
 pub use watch::WATCH_INTERVAL;
 
+use self::movable_socket::{Destination, MovableSocket};
 use crate::context::Context;
 use crate::security::Grant;
 use crate::{Access, ClientLabel, DescriptorBudget, DescriptorPermit, NodeError, Security};
@@ -125,7 +128,7 @@ pub async fn serve_local(context: Arc<Context>, stream: DuplexStream, grant: Gra
         false => context.identity.check_serving(),
     };
     if connection.receive_hello(context.identity.database_id, admit_hello).await.is_ok() {
-        client::serve_client(&context, connection, grant, label).await;
+        client::serve_client(&context, context.clients.allocate_client_id(), connection, grant, label).await;
     }
 }
 
@@ -136,9 +139,11 @@ async fn serve_socket(
     stream: TcpStream,
     remote_address: SocketAddr,
 ) {
+    let destination = Destination::default();
     let handshake = async {
         slot.wait_for_input(&stream).await?;
-        run_handshake(&context, &limits, stream).await
+        stream.set_nodelay(true)?;
+        run_handshake(&context, &limits, MovableSocket::new(stream, destination.clone())).await
     };
     let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await;
     drop(slot);
@@ -148,7 +153,12 @@ async fn serve_socket(
         }
         Ok(Ok((connection, admission))) => {
             let label = ClientLabel::new(remote_address.to_string(), admission.grant.access.get_name());
-            client::serve_client(&context, connection, admission.grant, label).await;
+            let connection_id = context.clients.allocate_client_id();
+            let runtime = destination.get_or_init(|| context.clients.get_runtime(connection_id).clone());
+            runtime.spawn(async move {
+                let Admission { grant, descriptor: _descriptor, _client_permit, .. } = admission;
+                client::serve_client(&context, connection_id, connection, grant, label).await;
+            });
         }
         // Anyone who reaches the port can cause these, so they must not fill the log by default.
         Ok(Err(error)) => tracing::debug!(%remote_address, %error, "a handshake failed"),
@@ -159,10 +169,10 @@ async fn serve_socket(
 async fn run_handshake(
     context: &Context,
     limits: &ConnectionLimits,
-    stream: TcpStream,
+    stream: MovableSocket,
 ) -> Result<(Connection, Admission), NetError> {
     let security = context.options.security.as_ref();
-    let mut connection = Connection::accept(stream, security.map(Security::get_server_tls).as_ref()).await?;
+    let mut connection = Connection::accept_over(stream, security.map(Security::get_server_tls).as_ref()).await?;
     let identity = &context.identity;
     let admit_hello = |hello: &Hello| {
         let grant = authorize_hello(security, hello).map_err(NetError::Denied)?;

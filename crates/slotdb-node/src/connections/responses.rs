@@ -1,7 +1,7 @@
 //! Routes responses to client connections.
 //!
-//! The node's thread writes to no socket: it passes each iteration's responses to a few shard
-//! tasks, which keep their order. A read sends its own response.
+//! The node's thread writes to no socket: it passes each iteration's responses to one task on each
+//! thread of the connections, and those keep their order. A read sends its own response.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,14 +33,14 @@ pub struct ResponseBatcher {
 impl ResponseBatcher {
     pub fn start(context: &Arc<Context>) -> Self {
         let close_clients_on_drop = Arc::new(context.client_cancellation.clone().drop_guard());
-        let start_shard = |_| {
+        let start_shard = |runtime| {
             let (sender, receiver) = mpsc::unbounded_channel();
             let guard = close_clients_on_drop.clone();
             let task = write_batches(context.clone(), receiver).map(move |()| drop(guard));
-            context.spawn_essential_task(&context.runtimes.client, "response", context.output_tasks.track_future(task));
+            context.spawn_essential_task(runtime, "response", context.output_tasks.track_future(task));
             (Vec::new(), sender)
         };
-        Self { shards: (0..context.clients.get_shard_count()).map(start_shard).collect(), context: context.clone() }
+        Self { shards: context.clients.runtimes.iter().map(start_shard).collect(), context: context.clone() }
     }
 
     pub fn push(&mut self, connection_id: ConnectionId, response: ClientResponse) {
@@ -96,8 +96,7 @@ async fn write_batches(context: Arc<Context>, mut receiver: mpsc::UnboundedRecei
                     }
                 }
             }
-            // Once Tokio's cooperative budget is spent, a flush wakes the connection's task instead of
-            // writing, which spreads a large batch over all workers.
+            // Once Tokio's cooperative budget is spent, a flush wakes the connection's task instead of writing.
             output.flush();
         }
         order.clear();

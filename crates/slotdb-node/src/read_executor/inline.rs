@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// Reads may occupy one in this many client threads.
-const THREAD_SHARE_DIVISOR: u64 = 3;
+const THREAD_SHARE_DIVISOR: u64 = 2;
 /// How far ahead of that share they may run.
 const MAX_BURST: Duration = Duration::from_millis(2);
 
@@ -47,6 +47,6 @@ mod tests {
         let start = budget.origin + Duration::from_secs(60);
         let granted = (0..3000).map(|index| start + step * index).filter(|now| budget.is_available(*now, || true));
         let granted_count = granted.map(|now| budget.charge_interval(now, now + step)).count();
-        assert!((1000..1010).contains(&granted_count), "{granted_count}");
+        assert!((1500..1515).contains(&granted_count), "{granted_count}");
     }
 }
