@@ -38,7 +38,8 @@ type Completion = Option<(EncodedResponse, Option<OwnedSemaphorePermit>)>;
 /// Called by a connection's task, which flushes `output` afterwards. `first_started_at` is when it
 /// started the first read since its last flush.
 pub fn start_inline_read(context: &Arc<Context>, output: &SharedOutput, job: ReadJob, first_started_at: Instant) {
-    let (budget, started_at) = (&context.reads.inline_budget, Instant::now());
+    let shard_index = context.clients.get_shard_index(job.get_connection_id());
+    let (budget, started_at) = (&context.reads.inline_budgets[shard_index], Instant::now());
     let is_light = || output.lock().get_read_queue().account.is_light(started_at);
     let is_inline = started_at - first_started_at < MAX_INLINE_DURATION && budget.is_available(started_at, is_light);
     if let Some((response, permit)) = poll_or_spawn(context, output, job, !is_inline) {

@@ -3,23 +3,25 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// Reads may occupy one in this many client threads.
+/// Reads may occupy one in this many parts of a thread's time.
 const THREAD_SHARE_DIVISOR: u64 = 2;
 /// How far ahead of that share they may run.
 const MAX_BURST: Duration = Duration::from_millis(2);
 
-/// A rate limiter in the form of a virtual clock that each read advances.
+/// A rate limiter of one thread, in the form of a virtual clock that each read advances.
+#[repr(align(64))]
 pub struct InlineBudget {
     origin: Instant,
-    thread_count: u64,
     next_allowed_ns: AtomicU64,
 }
 
-impl InlineBudget {
-    pub fn new(thread_count: usize) -> Self {
-        Self { origin: Instant::now(), thread_count: thread_count as u64, next_allowed_ns: AtomicU64::new(0) }
+impl Default for InlineBudget {
+    fn default() -> Self {
+        Self { origin: Instant::now(), next_allowed_ns: AtomicU64::new(0) }
     }
+}
 
+impl InlineBudget {
     /// The second half of a burst is for a connection that `is_light`.
     pub fn is_available(&self, now: Instant, is_light: impl FnOnce() -> bool) -> bool {
         let is_within = |burst| self.next_allowed_ns.load(Relaxed) < self.convert_instant(now + burst);
@@ -27,7 +29,7 @@ impl InlineBudget {
     }
 
     pub fn charge_interval(&self, start: Instant, end: Instant) {
-        let cost_ns = (end - start).as_nanos() as u64 * THREAD_SHARE_DIVISOR / self.thread_count;
+        let cost_ns = (end - start).as_nanos() as u64 * THREAD_SHARE_DIVISOR;
         self.next_allowed_ns.fetch_max(self.convert_instant(start), Relaxed);
         self.next_allowed_ns.fetch_add(cost_ns, Relaxed);
     }
@@ -42,8 +44,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn continuous_demand_gets_its_share_of_the_threads_and_idle_time_earns_no_credit() {
-        let (budget, step) = (InlineBudget::new(1), Duration::from_micros(100));
+    fn continuous_demand_gets_its_share_of_the_thread_and_idle_time_earns_no_credit() {
+        let (budget, step) = (InlineBudget::default(), Duration::from_micros(100));
         let start = budget.origin + Duration::from_secs(60);
         let granted = (0..3000).map(|index| start + step * index).filter(|now| budget.is_available(*now, || true));
         let granted_count = granted.map(|now| budget.charge_interval(now, now + step)).count();

@@ -30,7 +30,8 @@ pub struct ReadExecutor {
     view: RwLock<Option<ReadView>>,
     pub queue: NodeReadQueue,
     pub history_permits: Semaphore,
-    pub inline_budget: InlineBudget,
+    /// One for each shard of the connections.
+    pub inline_budgets: Box<[InlineBudget]>,
     /// Reads that the node's thread has not seen.
     pub view_read_count: AtomicU64,
 }
@@ -41,7 +42,7 @@ impl ReadExecutor {
             view: RwLock::new(None),
             queue: NodeReadQueue::new(MAX_EXECUTING_READS, MAX_WAITING_READS, MAX_COSTLY_READ_BYTES, read_thread_count),
             history_permits: Semaphore::new(MAX_EXECUTING_HISTORY_READS),
-            inline_budget: InlineBudget::new(client_thread_count),
+            inline_budgets: (0..client_thread_count).map(|_| InlineBudget::default()).collect(),
             view_read_count: AtomicU64::new(0),
         }
     }
