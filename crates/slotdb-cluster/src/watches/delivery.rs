@@ -11,7 +11,7 @@ use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{EncodedResponse, RequestError};
 use slotdb_txn::Snapshot;
 
-use super::watch_set::{Matches, WatchId};
+use super::watch_set::{MAX_PUSHED_BYTES, Matches, WatchId};
 use crate::{ReadJob, ReadRetry};
 
 /// Where a [`super::WatchHub`] sends its results. The messages for one connection keep their order.
@@ -87,12 +87,12 @@ impl Delivery<'_> {
         let (query, is_live) = (&read.request.query, read.is_live());
         let skipped_count = match query {
             _ if matches.needs_job => return None,
-            Query::Watch(watch) if watch.include_previous => return None,
             Query::Watch(watch) => watch.skipped_count,
             _ => 0,
         };
         let page = pages.entry((read.get_watch_position(), skipped_count)).or_insert_with(|| {
-            Some(encode_value(&self.snapshot.collect_matched_changes(query, &matches.batches).ok()?.into_response()))
+            let page = self.snapshot.collect_matched_changes(query, &matches.batches).ok()?;
+            Some(encode_value(&page.with_cached_previous(self.snapshot, MAX_PUSHED_BYTES)?.into_response()))
         });
         let page = page.as_ref()?;
         // The client may not be reading a live watch, so nothing past its window is sent.

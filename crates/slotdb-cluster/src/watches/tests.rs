@@ -271,6 +271,23 @@ fn idle_watches_get_no_message_and_no_deadline_and_end_with_their_connection() {
 }
 
 #[test]
+fn previous_rows_in_memory_are_pushed_without_a_job() {
+    let mut fixture = Fixture::new(8);
+    fixture.commit_batch([create_puts("a", [Key::from(1)], None)]);
+    let watch =
+        WatchQuery { include_previous: true, ..WatchQuery::new(vec![("a".into(), KeyRange::all())], Position(3)) };
+    fixture.open_watch(ConnectionId(1), Query::Watch(watch), Some(500));
+    fixture.run_step();
+    fixture.commit_batch([create_puts("a", [1, 2].map(Key::from), None), create_puts("a", [Key::from(2)], None)]);
+    let ClientResponse::WatchPage { response, .. } = fixture.run_step().remove(0).1 else {
+        panic!("the watch has ended")
+    };
+    let changes = get_change_sets(response).into_iter().flat_map(|change_set| change_set.changes);
+    let versions = Vec::from_iter(changes.map(|change| change.previous.map(|row| row.version.0)));
+    assert_eq!((versions, fixture.sink.job_count), (vec![Some(3), None, Some(4)], 0));
+}
+
+#[test]
 fn late_watch_does_not_delay_a_current_one() {
     let mut fixture = Fixture::new(8);
     for index in 0..200 {

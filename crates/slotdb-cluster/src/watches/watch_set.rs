@@ -17,7 +17,7 @@ use crate::ReadRetry;
 
 /// A read job builds a page with more rows or bytes, under the limits of reads.
 const MAX_PUSHED_ROWS: usize = 1024;
-const MAX_PUSHED_BYTES: usize = 256 << 10;
+pub(super) const MAX_PUSHED_BYTES: usize = 256 << 10;
 
 pub(super) type WatchId = (ConnectionId, RequestId);
 

@@ -10,8 +10,8 @@ use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::{MAX_PAGE_BYTES, MAX_PAGE_ROWS};
 use slotdb_format::log::{Batch, EffectRef, StateKey, StoredValue};
 use slotdb_format::model::{
-    Change, ChangeKind, ChangeSet, InvalidInput, Key, KeyRange, Name, Query, QueryResult, ReadResponse, RowSelector,
-    Selection, TableChange, TableChangeKind, TableChangeSet, WatchQuery,
+    Change, ChangeKind, ChangeSet, InvalidInput, Key, KeyRange, Name, Query, QueryResult, ReadResponse, Row,
+    RowSelector, Selection, TableChange, TableChangeKind, TableChangeSet, WatchQuery,
 };
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::RequestError;
@@ -226,6 +226,20 @@ impl ChangePage {
         let Some(position) = self.get_previous_position() else { return Ok(()) };
         let held_bytes = self.get_byte_count();
         let rows = snapshot.read_stored_rows(position, &self.unread_keys, held_bytes, reserve_bytes).await?;
+        self.set_previous_rows(rows);
+        Ok(())
+    }
+
+    /// As [`Self::load_previous`], from memory. `None` if a row needs I/O, or if they have more than `max_bytes`.
+    pub fn with_cached_previous(mut self, snapshot: &Snapshot, max_bytes: usize) -> Option<Self> {
+        if let Some(position) = self.get_previous_position() {
+            self.set_previous_rows(snapshot.find_cached_rows(position, &self.unread_keys, max_bytes)?);
+        }
+        Some(self)
+    }
+
+    /// `rows` are those of the first unread keys. The page ends before the change of the next one.
+    fn set_previous_rows(&mut self, rows: Vec<Option<Row>>) {
         let mut indexes = std::mem::take(&mut self.unread_indexes).into_iter();
         for (row, (set_index, change_index)) in rows.into_iter().zip(&mut indexes) {
             self.change_sets[set_index].changes[change_index].previous = row;
@@ -234,7 +248,6 @@ impl ChangePage {
         if let Some((set_index, change_index)) = indexes.next() {
             self.truncate_changes(set_index, change_index);
         }
-        Ok(())
     }
 
     /// Size of the changes.

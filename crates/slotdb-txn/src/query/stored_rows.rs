@@ -1,5 +1,6 @@
 //! Reads the rows that a watch's changes replaced: those of an earlier position, expired or not.
 
+use slotdb_format::block::Record;
 use slotdb_format::ids::Position;
 use slotdb_format::limits::MAX_PAGE_BYTES;
 use slotdb_format::log::StateKey;
@@ -13,6 +14,24 @@ use crate::Snapshot;
 use crate::load::base_reads::{MAX_CONCURRENT_READS, select_priority};
 
 impl Snapshot {
+    /// The rows of all `keys` at `position`. `None` if one is not in memory, or if their values exceed `max_bytes`.
+    pub(crate) fn find_cached_rows(
+        &self,
+        position: Position,
+        keys: &[StateKey],
+        max_bytes: usize,
+    ) -> Option<Vec<Option<Row>>> {
+        let snapshot = (position >= self.get_checkpoint_position()).then(|| Self { position, ..self.clone() })?;
+        let mut free_bytes = max_bytes;
+        let find_row = |key: &StateKey| {
+            let record = snapshot.get_cached_record(key)?.map(Record::into_inline).transpose().ok()?;
+            let row = record.and_then(|record| record.into_row(key.key.clone(), Timestamp(0)));
+            free_bytes = free_bytes.checked_sub(row.as_ref().map_or(0, |row| row.value.as_bytes().len()))?;
+            Some(row)
+        };
+        keys.iter().map(find_row).collect()
+    }
+
     /// The rows of the first of `keys` at `position`, up to the one that takes them past `MAX_PAGE_BYTES`.
     /// The read already holds `held_bytes`.
     pub(crate) async fn read_stored_rows(
