@@ -2,7 +2,7 @@
 //! leader stores its invalid times in `time-lags`, and the leader that raises the version logs its own.
 
 use slotdb_format::ids::NodeId;
-use slotdb_format::legacy::clock::{LegacyClock, convert_reading, select_latest_reading};
+use slotdb_format::legacy::clock::{LegacyClock, convert_reading, has_inherited_reading, select_latest_reading};
 use slotdb_format::store::{StoreRequest, StoreResponse, StoredObject};
 use slotdb_format::stored::clock_log::{ClockLog, ClockRecord};
 use slotdb_format::stored::lease::{ClockReading, decode_clock_reading, decode_holder, decode_renewed_at};
@@ -11,13 +11,7 @@ use slotdb_format::time::{Instant, Timestamp};
 use super::estimate::ClockSample;
 use super::time_lags::TimeLagsObject;
 use crate::node::operation::TimeLagsTag;
-
-/// A period for which an earlier leader has stored no reading. Until `time-lags` has it, its only evidence is that
-/// leader's last reading, so every lease repeats that.
-struct InheritedPeriod {
-    times: ClockLog,
-    lease_clock: (Instant, ClockReading),
-}
+use crate::wire::InheritedPeriod;
 
 pub(super) struct UnloggedClock {
     pub log: ClockLog,
@@ -25,7 +19,7 @@ pub(super) struct UnloggedClock {
     stored: LegacyClock,
     /// The time of the last applied batch when the lease was last read. A later batch may have a later reading.
     lease_head_time: Timestamp,
-    inherited: Option<InheritedPeriod>,
+    pub inherited: Option<InheritedPeriod>,
     /// The latest log time that this node has seen to be accurate. It does not know when an earlier lag began.
     accurate_until: Timestamp,
     /// Another leader may add a lag that this node has not seen, so a read and the raise need it.
@@ -121,13 +115,19 @@ impl UnloggedClock {
 
     /// This node's own records cover the log after `end`. A leader has applied all of it up to there.
     pub fn discard_lease(&mut self, end: Timestamp, present_time: Timestamp, is_leader: bool) {
-        let head_time = if is_leader { end } else { self.lease_head_time };
+        let is_inherited = self.stored.lease.as_ref().is_some_and(has_inherited_reading);
+        let head_time = if is_leader || is_inherited { end } else { self.lease_head_time };
         if let Some(lease_clock) = self.find_inherited_lease_clock(head_time) {
             let mut times = ClockLog::default();
             times.invalid_times.add_ranges(self.stored.find_unrecorded_period(end, present_time));
-            self.log.invalid_times.add_ranges(times.invalid_times.get_ranges().to_vec());
-            self.inherited = Some(InheritedPeriod { times, lease_clock });
+            self.inherit_period(InheritedPeriod { times, lease_clock });
         }
         self.stored.lease = None;
+    }
+
+    pub fn inherit_period(&mut self, period: InheritedPeriod) {
+        let ranges = period.times.invalid_times.get_ranges().to_vec();
+        self.log.invalid_times.add_ranges(ranges.clone());
+        self.inherited.get_or_insert(period).times.invalid_times.add_ranges(ranges);
     }
 }

@@ -36,7 +36,7 @@ use self::peers::PeerClocks;
 use self::time_range::{TimeRange, count_periods};
 use crate::PeerLink;
 use crate::node::operation::TimeLagsTag;
-use crate::wire::PeerMessage;
+use crate::wire::{InheritedPeriod, PeerMessage};
 
 /// A sample is current for this long after it has arrived. The highest drift in this time is a quarter of the skew.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(4);
@@ -260,10 +260,20 @@ impl LogClock {
         self.next_request_at = now;
     }
 
-    /// The leader's answer to [`Self::poll_request`].
-    pub fn answer_request(&self, now: Instant, requested_at: Instant) -> PeerMessage {
+    /// The leader's answer to [`Self::poll_request`]. It replaces the follower's lease, so at cluster version 4 there is
+    /// none until the leader knows what it inherits.
+    pub fn answer_request(&self, now: Instant, requested_at: Instant) -> impl Iterator<Item = PeerMessage> {
         let TimeRange { start, end } = self.get_store_range(now);
-        PeerMessage::LogTime { requested_at, time: self.get_time(now), store_time: start..=end }
+        let period = self.unlogged.as_ref().and_then(|clock| clock.inherited.clone());
+        let log_time = PeerMessage::LogTime { requested_at, time: self.get_time(now), store_time: start..=end };
+        (period.map(|period| PeerMessage::InheritedPeriod(Box::new(period))).into_iter())
+            .chain((self.is_anchored || self.unlogged.is_none()).then_some(log_time))
+    }
+
+    pub fn inherit_period(&mut self, period: InheritedPeriod) {
+        if let Some(clock) = &mut self.unlogged {
+            clock.inherit_period(period);
+        }
     }
 
     /// The leader read `time` and `store_time` at some moment since `requested_at`. Its reading of the store's clock

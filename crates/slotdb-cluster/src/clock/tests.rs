@@ -162,6 +162,25 @@ fn upgrade_refuses_the_period_without_a_reading_until_the_takeover() {
 }
 
 #[test]
+fn follower_that_was_behind_learns_the_period_without_a_reading_from_its_leader() {
+    let (lease, catalog) = (create_lease([0; 3], 0), Catalog::default());
+    let (leader, now) = take_over_at_version_4(lease.clone(), 50_000, 51_000);
+    let legacy = LegacyClock { lease: Some(lease), ..LegacyClock::default() };
+    let mut follower = LogClock::new(now, create_store_sample(now, 51_000, 0), legacy, ORIGIN, &catalog);
+    assert_eq!(follower.answer_request(now.instant, now.instant).count(), 0);
+    for message in leader.answer_request(now.instant, now.instant) {
+        match message {
+            PeerMessage::InheritedPeriod(period) => follower.inherit_period(*period),
+            PeerMessage::LogTime { time, store_time, .. } => {
+                follower.record_leader_time(now, now.instant, time, store_time)
+            }
+            message => panic!("unexpected {message:?}"),
+        }
+    }
+    assert!(!is_time_valid(&follower, 50_000) && is_time_valid(&follower, 53_000));
+}
+
+#[test]
 fn lag_that_release_0_4_0_stores_after_the_start_is_refused_and_converted() {
     let (mut clock, now) = take_over_at_version_4(create_lease([0; 3], 0), 900, MINUTE_MS);
     assert!(is_time_valid(&clock, 500) && !clock.has_time_lags_at(now.instant));

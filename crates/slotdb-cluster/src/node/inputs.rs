@@ -46,7 +46,9 @@ impl Node {
             Input::Peer { link, .. } if self.is_link_refused(link) => {}
             Input::Peer { link, message: PeerMessage::RequestLogTime { requested_at } } => {
                 if let Role::Leader(_) = self.role {
-                    self.effects.send(link, self.clock.answer_request(instant, requested_at));
+                    self.clock
+                        .answer_request(instant, requested_at)
+                        .for_each(|message| self.effects.send(link, message));
                 }
                 match (&self.role, link) {
                     (Role::Leader(_), PeerLink::Inbound(_)) => {
@@ -66,6 +68,7 @@ impl Node {
                     self.effects.send(link, PeerMessage::ClockVote { requested_at, instant, wall_clock });
                 }
             }
+            Input::Peer { message: PeerMessage::InheritedPeriod(period), .. } => self.clock.inherit_period(*period),
             Input::Peer { message: PeerMessage::LogTime { requested_at, time, store_time }, .. } => {
                 if let Role::Follower(_) = self.role {
                     self.clock.record_leader_time(now, requested_at, time, store_time);

@@ -157,6 +157,16 @@ pub enum PeerMessage {
     },
     /// An operator has asked the sender to lead. It is repeated until the leader hands over.
     RequestLeadership,
+    /// Precedes `LogTime` while the leader has one. A follower that was behind has not found it in the lease.
+    InheritedPeriod(Box<InheritedPeriod>),
+}
+
+/// A period for which an earlier leader at cluster version 4 has stored no reading. Until `time-lags` has it, its only
+/// evidence is that leader's last reading, so every lease repeats that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InheritedPeriod {
+    pub times: slotdb_format::stored::clock_log::ClockLog,
+    pub lease_clock: (Instant, slotdb_format::stored::lease::ClockReading),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -74,6 +74,10 @@ pub fn mark_inherited_reading(renewed_at: Instant, now: Instant) -> Instant {
     Instant((renewed_at.0 / 1000 + now.0 / 1000 % 97) * 1000 + INHERITED_MARK_US)
 }
 
+pub fn has_inherited_reading(lease: &StoredObject) -> bool {
+    decode_renewed_at(&lease.bytes).is_some_and(|renewed_at| renewed_at.0 % 1000 == INHERITED_MARK_US)
+}
+
 pub fn has_repeated_reading(lease: &StoredObject) -> bool {
     get_repetition_ms(lease) > 0
 }
@@ -84,8 +88,8 @@ fn get_repetition_ms(lease: &StoredObject) -> i64 {
         return 0;
     };
     let age_ms = lease.modified_at.get_offset_ms(reading.store_time) - MAX_READING_ERROR_MS;
-    let is_repeated = age_ms <= REPEATED_READING_MS + MAX_CLOCK_SKEW_MS * MAX_DRIFT_DIVISOR
-        && decode_renewed_at(&lease.bytes).is_some_and(|renewed_at| renewed_at.0 % 1000 != INHERITED_MARK_US);
+    let is_repeated =
+        age_ms <= REPEATED_READING_MS + MAX_CLOCK_SKEW_MS * MAX_DRIFT_DIVISOR && !has_inherited_reading(lease);
     if is_repeated { age_ms.clamp(0, REPEATED_READING_MS) } else { 0 }
 }
 

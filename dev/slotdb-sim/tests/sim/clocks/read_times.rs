@@ -323,3 +323,47 @@ fn right_clocks_cause_no_refusal_after_a_detached_node_has_taken_over() {
     simulation.run_for(30 * SECOND).unwrap();
     assert!(times.into_iter().all(|time| is_time_accepted(&mut simulation, time)));
 }
+
+const CHECKPOINT_KINDS: [&str; 2] = ["PUT checkpoints", "PUT tables"];
+
+/// The followers restart, and reach the leader before they have applied the period without a reading.
+fn replace_leader_by_late_follower<const LOG_DELAY_MS: u64>(simulation: &mut Simulation) {
+    fail_requests(simulation, &["PUT time-lags"]);
+    fail_requests(simulation, &CHECKPOINT_KINDS);
+    simulation.run_for(8 * SECOND).unwrap();
+    for node_index in simulation.list_nodes(NodeRole::Follower) {
+        let delay = Duration::from_millis(LOG_DELAY_MS);
+        let delay = NodeFault::DelayRequests { kind: "GET log", delay, percentage: 100 };
+        for fault in [delay, NodeFault::Kill { downtime: SECOND, closes_sockets: true }] {
+            simulation.inject_fault(Fault::Node(Target::Node(node_index), fault));
+        }
+    }
+    simulation.run_for(12 * SECOND).unwrap();
+    let kill = NodeFault::Kill { downtime: 11 * SECOND, closes_sockets: true };
+    simulation.inject_fault(Fault::Node(Target::Leaders, kill));
+    restart_again(simulation);
+    simulation.inject_fault(Fault::ReconnectStore);
+}
+
+fn check_late_follower(on_downtime: fn(&mut Simulation)) {
+    let failing_kinds = ["PUT lease", CHECKPOINT_KINDS[0], CHECKPOINT_KINDS[1]];
+    restart_after_slow_leader_with(create_scenario_at_version_4(3), &failing_kinds, on_downtime);
+}
+
+#[test]
+fn period_without_a_reading_survives_a_failover_to_a_late_follower_at_version_4() {
+    check_late_follower(replace_leader_by_late_follower::<1000>);
+}
+
+#[test]
+fn period_without_a_reading_survives_a_failover_to_a_restarted_follower_at_version_4() {
+    check_late_follower(replace_leader_by_late_follower::<0>);
+}
+
+#[test]
+fn period_without_a_reading_survives_a_failover_without_checkpoints_at_version_4() {
+    check_late_follower(|simulation| {
+        fail_requests(simulation, &CHECKPOINT_KINDS);
+        replace_leader_without_time_lags(simulation);
+    });
+}
