@@ -49,7 +49,7 @@ pub async fn measure_reads(args: ReadArgs) -> anyhow::Result<()> {
     }
     let cache = create_table_cache(client, &StorageConfig { cache_bytes, ..StorageConfig::default() });
     let reader = cache.open_reader(&Manifest { runs: vec![run] });
-    reader.warm_caches().await?;
+    reader.warm_caches(&[]).await?;
 
     let large_read_count = Arc::new(AtomicU64::new(0));
     for seed in 0..args.large_readers {

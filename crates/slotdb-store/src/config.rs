@@ -7,7 +7,7 @@ use slotdb_checkpoint::Retention;
 
 #[derive(Clone, Debug)]
 pub struct StorageConfig {
-    /// Memory for cached rows. Filters and indexes take about 3 bytes a row in addition.
+    /// Memory for cached rows. Filters and indexes take up to 1 GiB in addition, and share it beyond that.
     pub cache_bytes: u64,
     /// Where to cache table data on disk. A hit saves a GET of 10-30 ms. It is unset by default
     /// because a node should write to no directory that it was not given; set it when the rows

@@ -114,7 +114,7 @@ impl CheckpointService {
         });
         shared.history.observe_checkpoint(shared.newest.borrow().clone());
         erase_purged_copies(&shared).await;
-        warm_reader(&reader, URGENT_WARM_TIMEOUT).await;
+        warm_reader(&shared, &reader, URGENT_WARM_TIMEOUT).await;
         let (publication_sender, own) = watch::channel(None);
         let publications = Publications { own, newest: shared.newest.subscribe() };
         let mut tasks = JoinSet::new();
@@ -249,7 +249,7 @@ async fn follow_checkpoints(shared: Arc<Shared>, mut reader: Arc<TableReader>, o
             timeout(poll_interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL), shared.poll_requested.notified()).await;
         shared.history.evict_unused();
         let is_idle = shared.applied_position.load(Ordering::Relaxed) == shared.newest.borrow().cursor.head.position.0;
-        if is_idle && request.is_err() && reader.has_all_metadata() && poll_index % IDLE_POLL_DIVISOR != 0 {
+        if is_idle && request.is_err() && reader.is_warm() && poll_index % IDLE_POLL_DIVISOR != 0 {
             continue;
         }
         let is_reload = shared.is_reload_requested.swap(false, Ordering::Relaxed);
@@ -264,8 +264,8 @@ async fn follow_checkpoints(shared: Arc<Shared>, mut reader: Arc<TableReader>, o
         if has_moved {
             (moved_at, checkpoint_interval) = (Instant::now(), moved_at.elapsed());
         }
-        if has_moved || !reader.has_all_metadata() {
-            warm_reader(&reader, if is_reload { URGENT_WARM_TIMEOUT } else { WARM_TIMEOUT }).await;
+        if has_moved || !reader.is_warm() {
+            warm_reader(&shared, &reader, if is_reload { URGENT_WARM_TIMEOUT } else { WARM_TIMEOUT }).await;
         }
         if has_moved || is_reload {
             let checkpoint = shared.newest.borrow().to_checkpoint(reader.clone());
@@ -306,8 +306,9 @@ async fn open_newer_checkpoint(shared: &Shared) -> Result<Option<Arc<TableReader
     Ok(Some(reader))
 }
 
-async fn warm_reader(reader: &Arc<TableReader>, duration: Duration) {
-    if let Ok(Err(error)) = timeout(duration, reader.warm_caches()).await {
+async fn warm_reader(shared: &Shared, reader: &Arc<TableReader>, duration: Duration) {
+    let scanned_keyspaces = shared.newest.borrow().catalog.list_scanned_keyspaces();
+    if let Ok(Err(error)) = timeout(duration, reader.warm_caches(&scanned_keyspaces)).await {
         tracing::warn!(%error, "cannot warm a checkpoint");
     }
 }

@@ -20,8 +20,8 @@ use super::reclaim::{find_aged_span, find_dense_span, find_newest_due_run, iter_
 use super::summary::get_weight;
 use super::tiers::select_tier;
 use super::{ALL_KEYS, MergeDispatcher, RowSource, RunWriter, Spawner, TableRun, TreeConfig, TreeHead, get_span};
+use crate::RangeTombstones;
 use crate::table::{Manifest, TableCache, TableError, TableName};
-use crate::{BaseReader, RangeTombstones};
 
 /// Bounds the memory of compactions. Sustained load keeps one running in each tier. One for due garbage may be added.
 const MAX_JOB_COUNT: usize = 4;
@@ -293,8 +293,9 @@ async fn reclaim_garbage(
     // This reader keeps the filters in memory for the others.
     let reader = open_newer_runs(runs.len() - 1);
     reader.load_metadata().await?;
-    let dense_span =
-        find_dense_span(&runs, &head.tombstones, config, |run_index, keys| open_newer_runs(run_index).probe_keys(keys));
+    let dense_span = find_dense_span(&runs, &head.tombstones, config, |run_index, keys| {
+        open_newer_runs(run_index).find_in_filters(keys)
+    });
     let aged_span = find_aged_span(&runs, head, config);
     let Some(span) = (if prefers_aged { aged_span.or(dense_span) } else { dense_span.or(aged_span) }) else {
         return Ok(None);

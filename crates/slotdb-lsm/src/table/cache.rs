@@ -1,5 +1,6 @@
 //! What all of one node's checkpoints share: the open tables, their cached parts, and the sample of recent reads.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -18,21 +19,39 @@ pub struct TableCache {
     open_tables: Mutex<HashMap<TableName, Weak<OpenTable>>>,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct CacheConfig {
+    /// For blocks, values, readahead, and the filters and indexes that are not resident.
+    pub capacity_bytes: u64,
+    /// For filters and indexes, in addition.
+    pub resident_metadata_bytes: u64,
+    /// What readers return from [`crate::BaseReader::get_load_page_limit`].
+    pub load_page_limit: usize,
+}
+
+impl CacheConfig {
+    pub fn new(capacity_bytes: u64) -> Self {
+        Self { capacity_bytes, resident_metadata_bytes: 1 << 30, load_page_limit: DEFAULT_LOAD_PAGE_LIMIT }
+    }
+}
+
 impl TableCache {
-    /// `capacity_bytes` covers blocks, values and readahead. Filters and indexes are held in addition.
     pub fn new(store: Arc<dyn TableStore>, capacity_bytes: u64) -> Arc<Self> {
-        Self::with_load_page_limit(store, capacity_bytes, DEFAULT_LOAD_PAGE_LIMIT)
+        Self::with_config(store, CacheConfig::new(capacity_bytes))
     }
 
-    /// Its readers return `load_page_limit` from [`crate::BaseReader::get_load_page_limit`].
-    pub fn with_load_page_limit(store: Arc<dyn TableStore>, capacity_bytes: u64, load_page_limit: usize) -> Arc<Self> {
-        let part_cache = Arc::new(PartCache::new(store, capacity_bytes));
+    pub fn with_config(store: Arc<dyn TableStore>, config: CacheConfig) -> Arc<Self> {
         Arc::new(Self {
-            part_cache,
+            part_cache: Arc::new(PartCache::new(store, config)),
             recent_reads: RecentReads::default(),
-            load_page_limit,
+            load_page_limit: config.load_page_limit,
             open_tables: Mutex::default(),
         })
+    }
+
+    /// The size of all cached parts and of the resident metadata.
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.part_cache.parts.weight() + self.part_cache.metadata.resident_bytes.load(Relaxed)
     }
 
     pub fn get_store(&self) -> &Arc<dyn TableStore> {

@@ -29,6 +29,10 @@ impl TableFilter {
         Ok(Self { format: info.format, filter })
     }
 
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of_val(&*self.filter.fingerprints)
+    }
+
     /// `hash` is that of `keyspace` and `key`.
     #[inline]
     pub fn may_contain(&self, keyspace: KeyspaceId, key: &[u8], hash: KeyHash) -> bool {

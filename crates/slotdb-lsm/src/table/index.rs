@@ -8,6 +8,7 @@ use slotdb_format::ids::KeyspaceId;
 use slotdb_format::key_prefix::KeyPrefix;
 
 use super::index_entry::IndexEntry;
+use super::open_table::PartLocation;
 use super::section::decode_section;
 use super::{TableFormat, TableInfo, format1};
 
@@ -61,6 +62,15 @@ impl TableIndex {
         }
     }
 
+    pub fn get_memory_bytes(&self) -> usize {
+        let Self { prefixes, keyspaces, bound_offsets, lower_bounds, extents, .. } = self;
+        size_of_val(&**prefixes)
+            + size_of_val(&**keyspaces)
+            + size_of_val(&**bound_offsets)
+            + lower_bounds.len()
+            + size_of_val(&**extents)
+    }
+
     pub fn get_block_count(&self) -> usize {
         self.extents.len()
     }
@@ -101,16 +111,33 @@ impl TableIndex {
         get_offset(block_indexes.start)..get_offset(block_indexes.end)
     }
 
+    pub fn locate_block(&self, block_index: usize) -> PartLocation {
+        PartLocation { extent: self.extents[block_index], keyspace: Some(self.get_keyspace(block_index)) }
+    }
+
     /// `stored` is the block's extent of the object.
     pub fn decode_block(&self, block_index: usize, stored: &[u8]) -> Result<RowBlock, DecodeError> {
-        if self.format == TableFormat::Format1 {
-            return format1::decode_block(stored);
-        }
-        let keyspace = self.keyspaces[self.keyspaces.partition_point(|(_, first)| *first <= block_index) - 1].0;
-        RowBlock::decode(keyspace, decode_section(stored, self.extents[block_index].checksum)?.into())
+        decode_block(self.format, self.get_keyspace(block_index), self.extents[block_index], stored)
+    }
+
+    fn get_keyspace(&self, block_index: usize) -> KeyspaceId {
+        self.keyspaces[self.keyspaces.partition_point(|(_, first)| *first <= block_index) - 1].0
     }
 
     fn get_lower_bound(&self, block_index: usize) -> &[u8] {
         &self.lower_bounds[self.bound_offsets[block_index] as usize..self.bound_offsets[block_index + 1] as usize]
+    }
+}
+
+/// `stored` is `extent` of a table of `format`.
+pub fn decode_block(
+    format: TableFormat,
+    keyspace: KeyspaceId,
+    extent: Extent,
+    stored: &[u8],
+) -> Result<RowBlock, DecodeError> {
+    match format {
+        TableFormat::Format1 => format1::decode_block(stored),
+        TableFormat::Format2 => RowBlock::decode(keyspace, decode_section(stored, extent.checksum)?.into()),
     }
 }

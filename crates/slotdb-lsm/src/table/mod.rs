@@ -19,6 +19,7 @@ mod index;
 mod index_entry;
 mod info;
 mod manifest;
+mod metadata;
 mod open_table;
 mod parts;
 mod readahead;
@@ -34,7 +35,7 @@ mod warming;
 use slotdb_format::section;
 
 pub use builder::{DEFAULT_BLOCK_BYTES, TableBuilder};
-pub use cache::TableCache;
+pub use cache::{CacheConfig, TableCache};
 pub use cursor::{CursorBlock, TableCursor};
 pub use info::{Sample, TABLE_DIRECTORY, TableFormat, TableInfo, TableName, TableSummary};
 pub use manifest::Manifest;

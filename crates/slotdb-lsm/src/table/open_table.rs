@@ -1,9 +1,8 @@
-//! One table of an open checkpoint, read through the cache. Its filter and index stay in memory from
-//! first use until no open checkpoint has the table.
+//! One table of an open checkpoint, read through the cache.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -11,9 +10,10 @@ use parking_lot::Mutex;
 use slotdb_format::block::Extent;
 use slotdb_format::codec::DecodeError;
 use slotdb_format::collections::HashSet;
+use slotdb_format::ids::KeyspaceId;
 
-use super::filter::TableFilter;
-use super::index::TableIndex;
+use super::index::decode_block;
+use super::metadata::ResidentMetadata;
 use super::parts::{Part, PartCache};
 use super::readahead::ScanDirection;
 use super::section::decode_section;
@@ -30,16 +30,11 @@ pub struct OpenTable {
     pub info: TableInfo,
     /// Whether the node's recent reads have been prefetched from this table.
     pub is_warm: AtomicBool,
-    cache: Arc<PartCache>,
-    metadata: OnceLock<TableMetadata>,
+    pub(super) cache: Arc<PartCache>,
+    pub(super) resident: ResidentMetadata,
     reads: SharedReads,
     /// The parts that have ever been cached.
     cached_offsets: Mutex<HashSet<u64>>,
-}
-
-pub struct TableMetadata {
-    pub filter: TableFilter,
-    pub index: TableIndex,
 }
 
 /// A block or a separated value.
@@ -47,25 +42,14 @@ pub struct TableMetadata {
 pub struct PartLocation {
     pub extent: Extent,
     /// `None` for a value.
-    pub block_index: Option<usize>,
+    pub keyspace: Option<KeyspaceId>,
 }
 
 impl OpenTable {
     pub fn new(cache: Arc<PartCache>, name: TableName, info: TableInfo) -> Self {
-        let (metadata, reads, cached_offsets) = Default::default();
-        Self { name, info, is_warm: false.into(), cache, metadata, reads, cached_offsets }
-    }
-
-    #[inline]
-    pub fn get_metadata(&self) -> Option<&TableMetadata> {
-        self.metadata.get()
-    }
-
-    pub async fn load_metadata(&self, priority: ReadPriority) -> Result<&TableMetadata, TableError> {
-        match self.metadata.get() {
-            Some(metadata) => Ok(metadata),
-            None => Box::pin(self.fetch_metadata(priority)).await,
-        }
+        cache.metadata.add_table(&info);
+        let (resident, reads, cached_offsets) = Default::default();
+        Self { name, info, is_warm: false.into(), cache, resident, reads, cached_offsets }
     }
 
     pub fn get_cached_part(&self, extent: Extent) -> Option<Part> {
@@ -131,19 +115,8 @@ impl OpenTable {
         self.cache.readahead.contains(self.name, extent.offset)
     }
 
-    async fn read_range(&self, range: Range<u64>, priority: ReadPriority) -> Result<Bytes, TableError> {
+    pub(super) async fn read_range(&self, range: Range<u64>, priority: ReadPriority) -> Result<Bytes, TableError> {
         self.reads.read_range(&*self.cache.store, self.name, range, priority).await
-    }
-
-    /// One request reads the filter and the index.
-    async fn fetch_metadata(&self, priority: ReadPriority) -> Result<&TableMetadata, TableError> {
-        let range = self.info.get_metadata_range();
-        let tail = self.read_range(range.clone(), priority).await?;
-        if let Some(metadata) = self.metadata.get() {
-            return Ok(metadata);
-        }
-        let metadata = TableMetadata::decode(&self.info, &tail).map_err(|error| self.discard_damaged(range, error))?;
-        Ok(self.metadata.get_or_init(|| metadata))
     }
 
     /// Decodes and caches `stored`, unless another reader of the same response has done so.
@@ -151,19 +124,23 @@ impl OpenTable {
         if let Some(part) = self.peek_cached_part(location.extent) {
             return Ok(part);
         }
-        let index = &self.get_metadata().expect("the index gave the location").index;
-        let part = match location.block_index {
-            Some(block_index) => index.decode_block(block_index, stored).map(|block| Part::Block(Arc::new(block))),
+        let part = match location.keyspace {
+            Some(keyspace) => decode_block(self.info.format, keyspace, location.extent, stored)
+                .map(|block| Part::Block(Arc::new(block))),
             None => decode_section(stored, location.extent.checksum).map(|value| Part::Value(value.into())),
         };
         let part = part.map_err(|error| self.discard_damaged(location.extent.get_range(), error))?;
-        self.cached_offsets.lock().insert(location.extent.offset);
-        self.cache.parts.insert((self.name, location.extent.offset), part.clone());
+        self.insert_part(location.extent.offset, part.clone());
         Ok(part)
     }
 
+    pub(super) fn insert_part(&self, offset: u64, part: Part) {
+        self.cached_offsets.lock().insert(offset);
+        self.cache.parts.insert((self.name, offset), part);
+    }
+
     /// Forgets the copies of `range`, so that the next read goes to the bucket.
-    fn discard_damaged(&self, range: Range<u64>, error: DecodeError) -> TableError {
+    pub(super) fn discard_damaged(&self, range: Range<u64>, error: DecodeError) -> TableError {
         self.cache.readahead.remove_table(self.name);
         self.cache.store.discard_range(self.name, range);
         TableError::Damaged(self.name, error)
@@ -173,6 +150,7 @@ impl OpenTable {
 /// Frees the cached data of a compacted table at once, before it displaces live data.
 impl Drop for OpenTable {
     fn drop(&mut self) {
+        self.cache.metadata.remove_table(&self.info, &self.resident);
         self.cache.readahead.remove_table(self.name);
         for offset in self.cached_offsets.get_mut().drain() {
             self.cache.parts.remove(&(self.name, offset));
@@ -180,22 +158,9 @@ impl Drop for OpenTable {
     }
 }
 
-impl TableMetadata {
-    /// `tail` is the metadata range of the object.
-    pub fn decode(info: &TableInfo, tail: &[u8]) -> Result<Self, DecodeError> {
-        let get_section = |extent| slice_extent(tail, info.get_metadata_range().start, extent);
-        let filter = TableFilter::decode(info, get_section(info.filter))?;
-        Ok(Self { filter, index: TableIndex::decode(info, get_section(info.index))? })
-    }
-
-    pub fn locate_block(&self, block_index: usize) -> PartLocation {
-        PartLocation { extent: self.index.get_extent(block_index), block_index: Some(block_index) }
-    }
-}
-
 impl PartLocation {
     pub fn from_value(extent: Extent) -> Self {
-        Self { extent, block_index: None }
+        Self { extent, keyspace: None }
     }
 }
 
@@ -208,6 +173,6 @@ pub fn group_into_spans(locations: &[PartLocation]) -> impl Iterator<Item = &[Pa
 }
 
 /// `bytes` start at `offset` in the object.
-fn slice_extent(bytes: &[u8], offset: u64, extent: Extent) -> &[u8] {
+pub fn slice_extent(bytes: &[u8], offset: u64, extent: Extent) -> &[u8] {
     &bytes[(extent.offset - offset) as usize..][..extent.length as usize]
 }

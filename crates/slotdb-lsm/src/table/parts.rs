@@ -1,4 +1,4 @@
-//! One node's cache of decoded blocks and values, shared by all its checkpoints.
+//! One node's cache of decoded blocks and values, and of the metadata that is not resident, shared by all its checkpoints.
 //!
 //! Every entry is keyed by an immutable table, so none can be stale. The replacement policy is
 //! Clock-PRO: an entry that is read once, as by a long scan, does not displace one that is read again.
@@ -11,8 +11,11 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use slotdb_format::block::RowBlock;
 
+use super::filter::TableFilter;
+use super::index::TableIndex;
+use super::metadata::MetadataBudget;
 use super::readahead::Readahead;
-use super::{TableName, TableStore};
+use super::{CacheConfig, TableName, TableStore};
 
 /// An entry must fit in one shard, so a small cache has fewer of them.
 const MIN_SHARD_BYTES: u64 = 16 << 20;
@@ -21,23 +24,29 @@ const TYPICAL_ENTRY_BYTES: u64 = 16 << 10;
 /// The rest holds entries that have been read once.
 const HOT_FRACTION: f64 = 0.9;
 
-/// A table and the offset of a block or value in it.
+/// A table and the offset of a part in it.
 pub type PartKey = (TableName, u64);
 
 #[derive(Clone)]
 pub enum Part {
     Block(Arc<RowBlock>),
     Value(Bytes),
+    Filter(Arc<TableFilter>),
+    Index(Arc<TableIndex>),
 }
 
 pub struct PartCache {
     pub store: Arc<dyn TableStore>,
     pub parts: Cache<PartKey, Part, ByteWeighter, FixedState>,
     pub readahead: Readahead,
+    pub metadata: MetadataBudget,
 }
 
 impl PartCache {
-    pub fn new(store: Arc<dyn TableStore>, capacity_bytes: u64) -> Self {
+    pub fn new(
+        store: Arc<dyn TableStore>,
+        CacheConfig { capacity_bytes, resident_metadata_bytes, .. }: CacheConfig,
+    ) -> Self {
         let readahead = Readahead::new(capacity_bytes / 8);
         let part_bytes = capacity_bytes - capacity_bytes / 8;
         let options = OptionsBuilder::new()
@@ -48,25 +57,37 @@ impl PartCache {
             .build()
             .expect("the capacity is set");
         let parts = Cache::with_options(options, ByteWeighter, FixedState::default(), DefaultLifecycle::default());
-        Self { store, parts, readahead }
+        Self { store, parts, readahead, metadata: MetadataBudget::new(resident_metadata_bytes) }
     }
 }
 
 impl Part {
     pub fn into_block(self) -> Arc<RowBlock> {
-        let Self::Block(block) = self else { unreachable!("a block and a value never have one offset") };
+        let Self::Block(block) = self else { unreachable!("two parts never have one offset") };
         block
     }
 
     pub fn into_value(self) -> Bytes {
-        let Self::Value(value) = self else { unreachable!("a block and a value never have one offset") };
+        let Self::Value(value) = self else { unreachable!("two parts never have one offset") };
         value
+    }
+
+    pub fn into_filter(self) -> Arc<TableFilter> {
+        let Self::Filter(filter) = self else { unreachable!("two parts never have one offset") };
+        filter
+    }
+
+    pub fn into_index(self) -> Arc<TableIndex> {
+        let Self::Index(index) = self else { unreachable!("two parts never have one offset") };
+        index
     }
 
     pub fn get_memory_bytes(&self) -> usize {
         match self {
             Self::Block(block) => block.get_memory_bytes(),
             Self::Value(value) => value.len(),
+            Self::Filter(filter) => filter.get_memory_bytes(),
+            Self::Index(index) => index.get_memory_bytes(),
         }
     }
 }

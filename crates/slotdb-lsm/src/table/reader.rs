@@ -17,7 +17,7 @@ use super::open_table::{OpenTable, PartLocation};
 use super::run::{SearchKey, SortedRun};
 use super::scan::read_first_block;
 use super::values::locate_value;
-use super::warming::{load_all_metadata, warm_runs};
+use super::warming::{load_filters, warm_runs};
 use super::{Manifest, ReadPriority, TableCache, TableError};
 use crate::base::ReadDepth;
 use crate::{BaseReader, KeyHash, LoadError, ScanRequest};
@@ -49,18 +49,54 @@ impl TableCache {
 }
 
 impl TableReader {
-    /// Loads every filter and index, then the data that the node's recent reads would need.
-    pub async fn warm_caches(&self) -> Result<(), TableError> {
-        warm_runs(&self.cache.part_cache, &self.cache.recent_reads, &self.runs).await
+    /// Loads the metadata that fits its limit, then the data that the node's recent reads would need.
+    /// No lookup reads `scanned_keyspaces`, so their filters are the first to be omitted.
+    pub async fn warm_caches(&self, scanned_keyspaces: &[KeyspaceId]) -> Result<(), TableError> {
+        warm_runs(&self.cache.part_cache, &self.cache.recent_reads, &self.runs, scanned_keyspaces).await
     }
 
-    /// Loads every filter and index, after which `probe_keys` rules out almost all absent keys.
+    pub fn is_warm(&self) -> bool {
+        self.iter_tables().all(|table| table.is_warm.load(Ordering::Relaxed))
+    }
+
+    /// Loads every filter and index if all fit their limit. `probe_keys` then rules out almost all absent keys.
     pub async fn load_metadata(&self) -> Result<(), TableError> {
-        load_all_metadata(self.runs.iter().flat_map(|run| &run.tables).map(|table| &**table).collect()).await.map(drop)
+        load_filters(self.iter_tables().filter(|_| self.cache.part_cache.metadata.has_room_for_all()).collect()).await
     }
 
-    pub fn has_all_metadata(&self) -> bool {
-        self.runs.iter().flat_map(|run| &run.tables).all(|table| table.get_metadata().is_some())
+    /// For each of `keys`, whether a filter in memory has it. A table without one counts as lacking it.
+    pub fn find_in_filters(&self, keys: &[(KeyspaceId, &[u8])]) -> Vec<bool> {
+        self.probe_filters(keys, false)
+    }
+
+    /// `default_result` is that of a table whose filter is not in memory.
+    fn probe_filters(&self, keys: &[(KeyspaceId, &[u8])], default_result: bool) -> Vec<bool> {
+        let mut may_exist = vec![false; keys.len()];
+        let mut lookups = Vec::with_capacity(keys.len().min(PROBE_GROUP_KEYS) * self.runs.len());
+        for (keys, may_exist) in keys.chunks(PROBE_GROUP_KEYS).zip(may_exist.chunks_mut(PROBE_GROUP_KEYS)) {
+            for (index, &(keyspace, key)) in keys.iter().enumerate() {
+                let (search_key, hash) = (SearchKey::new(keyspace, key), KeyHash::new(keyspace, key));
+                for table in self.runs.iter().filter_map(|run| run.find_table(search_key)) {
+                    match table.get_resident_filter() {
+                        Some(filter) => lookups.push((index, filter, filter.convert_hash(keyspace, key, hash))),
+                        None => {
+                            may_exist[index] |= table
+                                .get_filter()
+                                .map_or(default_result, |filter| filter.may_contain(keyspace, key, hash))
+                        }
+                    }
+                }
+            }
+            // This loop has no unpredictable branch, so the cache misses of many keys overlap.
+            for (index, filter, hash) in lookups.drain(..) {
+                may_exist[index] |= filter.may_contain_hash(hash);
+            }
+        }
+        may_exist
+    }
+
+    fn iter_tables(&self) -> impl Iterator<Item = &OpenTable> {
+        self.runs.iter().flat_map(|run| &run.tables).map(|table| &**table)
     }
 
     fn record_error(&self, error: TableError) -> LoadError {
@@ -82,9 +118,9 @@ impl TableReader {
         let hash = KeyHash::new(keyspace, key);
         // The searches run first, so no mispredicted branch separates the filters' cache misses.
         for table in self.find_tables(state_key) {
-            let metadata = table.get_metadata()?;
-            if metadata.filter.may_contain(keyspace, key, hash) {
-                let block_extent = metadata.index.get_extent(metadata.index.find_block(keyspace, key));
+            if !table.excludes_key(keyspace, key, hash) {
+                let table_index = table.get_index()?;
+                let block_extent = table_index.get_extent(table_index.find_block(keyspace, key));
                 let block = table.get_cached_part(block_extent)?.into_block();
                 if let Some(index) = block.find_entry(keyspace, key) {
                     self.cache.recent_reads.record_key(keyspace, key, hash, depth);
@@ -95,6 +131,18 @@ impl TableReader {
         Some(None)
     }
 
+    /// The blocks that may have `key`, newest first.
+    async fn locate_candidates(
+        &self,
+        key: &StateKey,
+        hash: KeyHash,
+    ) -> Result<impl Iterator<Item = (&OpenTable, PartLocation)> + use<'_>, TableError> {
+        let mut tables = self.find_tables(key);
+        tables.retain(|table| !table.excludes_key(key.keyspace, &key.key, hash));
+        let locations = try_join_all(tables.iter().map(|table| table.locate_key(key.keyspace, &key.key, hash))).await?;
+        Ok(tables.into_iter().zip(locations).filter_map(|(table, location)| Some((table, location?))))
+    }
+
     async fn load_entry(
         &self,
         state_key: &StateKey,
@@ -103,17 +151,13 @@ impl TableReader {
     ) -> Result<Option<FoundEntry<'_>>, TableError> {
         let StateKey { keyspace, ref key } = *state_key;
         let hash = KeyHash::new(keyspace, key);
-        let tables = self.find_tables(state_key);
-        let all_metadata = try_join_all(tables.iter().map(|table| table.load_metadata(ReadPriority::Bulk))).await?;
-        for (table, metadata) in tables.into_iter().zip(all_metadata) {
-            if metadata.filter.may_contain(keyspace, key, hash) {
-                let location = metadata.locate_block(metadata.index.find_block(keyspace, key));
-                let block = table.load_part(location, priority).await?.into_block();
-                if let Some(index) = block.find_entry(keyspace, key) {
-                    self.cache.recent_reads.record_key(keyspace, key, hash, depth);
-                    return Ok(Some(FoundEntry { table, block, block_extent: location.extent, index }));
-                }
+        for (table, location) in self.locate_candidates(state_key, hash).await? {
+            let block = table.load_part(location, priority).await?.into_block();
+            if let Some(index) = block.find_entry(keyspace, key) {
+                self.cache.recent_reads.record_key(keyspace, key, hash, depth);
+                return Ok(Some(FoundEntry { table, block, block_extent: location.extent, index }));
             }
+            table.record_futile_lookup();
         }
         Ok(None)
     }
@@ -122,17 +166,13 @@ impl TableReader {
     async fn load_key_blocks(&self, keys: &[&StateKey], max_block_count: usize) -> Result<usize, TableError> {
         let (mut blocks_by_table, mut block_count, mut key_count) = (BTreeMap::new(), 0, 0);
         while key_count < keys.len() && block_count < max_block_count {
-            let StateKey { keyspace, ref key } = *keys[key_count];
-            let (hash, tables) = (KeyHash::new(keyspace, key), self.find_tables(keys[key_count]));
-            let all_metadata = try_join_all(tables.iter().map(|table| table.load_metadata(ReadPriority::Bulk))).await?;
+            let key = keys[key_count];
             // The newest table that may have the key almost always does.
-            let mut candidates = tables.into_iter().zip(all_metadata);
-            if let Some((table, metadata)) =
-                candidates.find(|(_, metadata)| metadata.filter.may_contain(keyspace, key, hash))
+            if let Some((table, location)) =
+                self.locate_candidates(key, KeyHash::new(key.keyspace, &key.key)).await?.next()
             {
-                let location = metadata.locate_block(metadata.index.find_block(keyspace, key));
                 let (_, locations) = blocks_by_table.entry(table.name).or_insert((table, Vec::<PartLocation>::new()));
-                if locations.last().is_none_or(|last| last.block_index != location.block_index) {
+                if locations.last().is_none_or(|last| last.extent != location.extent) {
                     locations.push(location);
                     block_count += 1;
                 }
@@ -180,24 +220,7 @@ impl BaseReader for TableReader {
     }
 
     fn probe_keys(&self, keys: &[(KeyspaceId, &[u8])]) -> Vec<bool> {
-        let mut may_exist = vec![false; keys.len()];
-        let mut lookups = Vec::with_capacity(keys.len().min(PROBE_GROUP_KEYS) * self.runs.len());
-        for (keys, may_exist) in keys.chunks(PROBE_GROUP_KEYS).zip(may_exist.chunks_mut(PROBE_GROUP_KEYS)) {
-            for (index, &(keyspace, key)) in keys.iter().enumerate() {
-                let (search_key, hash) = (SearchKey::new(keyspace, key), KeyHash::new(keyspace, key));
-                for table in self.runs.iter().filter_map(|run| run.find_table(search_key)) {
-                    match table.get_metadata().map(|metadata| &metadata.filter) {
-                        Some(filter) => lookups.push((index, filter, filter.convert_hash(keyspace, key, hash))),
-                        None => may_exist[index] = true,
-                    }
-                }
-            }
-            // This loop has no unpredictable branch, so the cache misses of many keys overlap.
-            for (index, filter, hash) in lookups.drain(..) {
-                may_exist[index] |= filter.may_contain_hash(hash);
-            }
-        }
-        may_exist
+        self.probe_filters(keys, true)
     }
 
     fn has_missing_table(&self) -> bool {

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use futures::future::{join, join_all};
 use slotdb_format::block::{BlockSlice, RowBlock};
 
-use super::open_table::{OpenTable, PartLocation, TableMetadata};
+use super::index::TableIndex;
+use super::open_table::{OpenTable, PartLocation};
 use super::parts::Part;
 use super::readahead::ScanDirection;
 use super::run::SortedRun;
@@ -26,7 +27,7 @@ const MAX_JOINED_VALUE_BYTES: usize = 256 << 10;
 
 struct TableScan<'a> {
     table: &'a OpenTable,
-    metadata: &'a TableMetadata,
+    index: &'a TableIndex,
     request: &'a ScanRequest,
     is_sequential: bool,
     depth: ReadDepth,
@@ -44,15 +45,16 @@ pub async fn read_first_block(
     let ScanRequest { keyspace, ref range, is_reverse, .. } = *request;
     let mut tables = run.find_tables(keyspace, &range.start, &range.end).iter();
     while let Some(table) = take_next(&mut tables, is_reverse) {
-        let metadata = match table.get_metadata() {
+        let index = match table.get_index() {
+            Some(index) => index,
             None if is_sequential => {
-                let prefetch = prefetch_metadata(tables.as_slice(), is_reverse);
-                Box::pin(join(table.load_metadata(ReadPriority::Bulk), prefetch)).await.0?
+                let prefetch = prefetch_indexes(tables.as_slice(), is_reverse);
+                Box::pin(join(table.load_index(ReadPriority::Bulk), prefetch)).await.0?
             }
-            _ => table.load_metadata(ReadPriority::Bulk).await?,
+            None => table.load_index(ReadPriority::Bulk).await?,
         };
-        let block_indexes = metadata.index.find_blocks(keyspace, &range.start, &range.end);
-        let scan = TableScan { table, metadata, request, is_sequential, depth, block_indexes };
+        let block_indexes = index.find_blocks(keyspace, &range.start, &range.end);
+        let scan = TableScan { table, index: &index, request, is_sequential, depth, block_indexes };
         if let Some(slice) = scan.read_first_block().await? {
             return Ok(Some(BlockSlice { is_last: slice.is_last && tables.len() == 0, ..slice }));
         }
@@ -60,14 +62,14 @@ pub async fn read_first_block(
     Ok(None)
 }
 
-/// Loads the metadata of the first of `tables` in scan order, which saves a round trip for each.
+/// Loads the indexes of the first of `tables` in scan order, which saves a round trip for each.
 /// A failure is reported by the scan that needs the table.
-async fn prefetch_metadata(tables: &[Arc<OpenTable>], is_reverse: bool) {
+async fn prefetch_indexes(tables: &[Arc<OpenTable>], is_reverse: bool) {
     let (mut tables, mut byte_count) = (tables.iter(), 0);
     let next_tables = std::iter::from_fn(|| take_next(&mut tables, is_reverse)).take(MAX_PREFETCHED_TABLES);
     let loads = next_tables.map_while(|table| {
         byte_count += table.info.index.length + table.info.filter.length;
-        (byte_count <= MAX_UNNEEDED_BYTES).then(|| table.load_metadata(ReadPriority::Bulk))
+        (byte_count <= MAX_UNNEEDED_BYTES).then(|| table.load_index(ReadPriority::Bulk))
     });
     join_all(Vec::from_iter(loads)).await;
 }
@@ -76,7 +78,7 @@ impl TableScan<'_> {
     async fn read_first_block(mut self) -> Result<Option<BlockSlice>, TableError> {
         let ScanRequest { keyspace, ref range, is_reverse, .. } = *self.request;
         while let Some(block_index) = take_next(&mut self.block_indexes.clone(), is_reverse) {
-            let extent = self.metadata.index.get_extent(block_index);
+            let extent = self.index.get_extent(block_index);
             let (block, is_cached) = match self.table.peek_cached_part(extent) {
                 Some(part) => (part.into_block(), true),
                 None => (Box::pin(self.load_block(block_index)).await?, false),
@@ -99,16 +101,16 @@ impl TableScan<'_> {
 
     /// `block_index` is the first of `block_indexes` in scan order.
     async fn load_block(&self, block_index: usize) -> Result<Arc<RowBlock>, TableError> {
-        let (table, location) = (self.table, self.metadata.locate_block(block_index));
+        let (table, location) = (self.table, self.index.locate_block(block_index));
         let next_blocks = self.get_next_blocks(MAX_FETCHED_BLOCKS);
-        let next_bytes = self.metadata.index.get_byte_range(next_blocks.clone());
-        let block_bytes: u64 = next_blocks.clone().map(|index| self.metadata.index.get_extent(index).length).sum();
+        let next_bytes = self.index.get_byte_range(next_blocks.clone());
+        let block_bytes: u64 = next_blocks.clone().map(|index| self.index.get_extent(index).length).sum();
         let has_few_values = next_bytes.end - next_bytes.start - block_bytes <= MAX_UNNEEDED_BYTES;
         let is_long = self.is_sequential && next_blocks != self.block_indexes;
         if has_few_values && (is_long || table.has_readahead(location.extent)) {
             return Ok(table.load_scanned_part(location, &self.get_direction()).await?.into_block());
         }
-        let entries_per_block = (table.info.entry_count as usize / self.metadata.index.get_block_count()).max(1);
+        let entries_per_block = (table.info.entry_count as usize / self.index.get_block_count()).max(1);
         let needed_block_count = match (block_bytes > MAX_UNNEEDED_BYTES, self.is_sequential) {
             // Format 1 keeps large values in their blocks.
             (true, _) => 1,
@@ -117,7 +119,7 @@ impl TableScan<'_> {
         };
         let block_indexes = self.get_next_blocks(needed_block_count);
         let priority = if self.is_sequential { ReadPriority::Bulk } else { ReadPriority::Interactive };
-        let locations: Vec<_> = block_indexes.clone().map(|index| self.metadata.locate_block(index)).collect();
+        let locations: Vec<_> = block_indexes.clone().map(|index| self.index.locate_block(index)).collect();
         Ok(table.load_parts(&locations, priority).await?.swap_remove(block_index - block_indexes.start).into_block())
     }
 
@@ -127,7 +129,7 @@ impl TableScan<'_> {
         let max_entry_count = if self.is_sequential { usize::MAX } else { limit.max(1) };
         let indexes = take_first(slice.indexes.clone(), is_reverse, max_entry_count);
         let indexes = take_entries(&slice.block, indexes, is_reverse, MAX_JOINED_VALUE_BYTES);
-        let extents = locate_values(&slice.block, self.metadata.index.get_extent(block_index), indexes.clone());
+        let extents = locate_values(&slice.block, self.index.get_extent(block_index), indexes.clone());
         let locations: Vec<_> = extents.into_iter().map(PartLocation::from_value).collect();
         let parts = if self.is_sequential || locations.iter().any(|location| self.table.has_readahead(location.extent))
         {
@@ -153,7 +155,7 @@ impl TableScan<'_> {
     }
 
     fn get_direction(&self) -> ScanDirection {
-        let byte_range = self.metadata.index.get_byte_range(self.block_indexes.clone());
+        let byte_range = self.index.get_byte_range(self.block_indexes.clone());
         ScanDirection { is_reverse: self.request.is_reverse, byte_range }
     }
 }

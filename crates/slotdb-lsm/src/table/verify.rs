@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use slotdb_format::codec::DecodeError;
 
-use super::open_table::TableMetadata;
+use super::filter::TableFilter;
+use super::index::TableIndex;
+use super::open_table::slice_extent;
 use super::{ReadPriority, TableCursor, TableError, TableFormat, TableInfo, TableName, TableStore};
 use crate::KeyHash;
 
@@ -12,8 +14,10 @@ use crate::KeyHash;
 /// every key. Returns the number of entries.
 pub async fn verify_table(store: Arc<dyn TableStore>, name: TableName, info: TableInfo) -> Result<u64, TableError> {
     let tail = store.get_range(name, info.get_metadata_range(), ReadPriority::Background).await?;
-    let TableMetadata { filter, index } =
-        TableMetadata::decode(&info, &tail).map_err(|error| TableError::Damaged(name, error))?;
+    let get_section = |extent| slice_extent(&tail, info.get_metadata_range().start, extent);
+    let filter =
+        TableFilter::decode(&info, get_section(info.filter)).map_err(|error| TableError::Damaged(name, error))?;
+    let index = TableIndex::decode(&info, get_section(info.index)).map_err(|error| TableError::Damaged(name, error))?;
     let to_error = |message: String| TableError::Damaged(name, DecodeError::Malformed(message));
     let bounds = (info.first_key.keyspace, &info.first_key.key[..])..=(info.last_key.keyspace, &info.last_key.key[..]);
     let mut cursor = TableCursor::new(store, &[(name, info.clone())], None, None);

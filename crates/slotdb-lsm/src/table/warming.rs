@@ -9,12 +9,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::KeyspaceId;
 
-use super::open_table::{OpenTable, PartLocation, TableMetadata, group_into_spans};
+use super::index::TableIndex;
+use super::open_table::{OpenTable, PartLocation, group_into_spans};
 use super::parts::PartCache;
 use super::run::{SearchKey, SortedRun};
 use super::values::{locate_values, take_entries};
@@ -29,6 +30,7 @@ const MAX_SAMPLE_AGE: u32 = 120;
 const MIN_READ_COUNT: u32 = 3;
 /// A long scan reads ahead by itself, so only its start is loaded.
 const MAX_BLOCKS_PER_SAMPLE: usize = 32;
+const MAX_TABLES_PER_SAMPLE: usize = 2;
 const MAX_VALUE_BYTES_PER_SAMPLE: usize = 1 << 20;
 /// What a block takes in the cache.
 const TYPICAL_BLOCK_BYTES: u64 = 20 << 10;
@@ -110,23 +112,26 @@ impl Sample {
         (first_key, last_key.max(first_key))
     }
 
-    /// Calls `visit` with the index in `run` of each table that the sample touches, and with those of its blocks.
-    fn visit_blocks(&self, run: &SortedRun, mut visit: impl FnMut(usize, Range<usize>)) {
-        let (keyspace, (first_key, last_key), mut remaining_count) =
-            (self.keyspace, self.get_keys(), MAX_BLOCKS_PER_SAMPLE);
+    /// The tables of `run` that may have a key of the sample, each with its index in `run`.
+    fn iter_tables<'a>(&'a self, run: &'a SortedRun) -> impl Iterator<Item = (usize, &'a OpenTable)> {
+        let (keyspace, (first_key, last_key)) = (self.keyspace, self.get_keys());
         let first_index = run.count_tables_below(SearchKey::new(keyspace, first_key));
-        for (table_index, table) in run.tables.iter().enumerate().skip(first_index) {
-            let is_past_end = (table.info.first_key.keyspace, &table.info.first_key.key[..]) > (keyspace, last_key);
-            let Some(metadata) = table.get_metadata().filter(|_| !is_past_end && remaining_count > 0) else { return };
-            if first_key == last_key
-                && !metadata.filter.may_contain(keyspace, first_key, KeyHash::new(keyspace, first_key))
-            {
-                return;
-            }
-            let blocks = metadata.index.find_blocks(keyspace, first_key, last_key);
+        (first_index..).zip(run.tables[first_index..].iter().map(|table| &**table)).take_while(move |(_, table)| {
+            (table.info.first_key.keyspace, &table.info.first_key.key[..]) <= (keyspace, last_key)
+                && !(first_key == last_key
+                    && table.excludes_key(keyspace, first_key, KeyHash::new(keyspace, first_key)))
+        })
+    }
+
+    /// Calls `visit` with the index in `run` of each table that the sample touches, that table's index, and its touched blocks.
+    fn visit_blocks(&self, run: &SortedRun, mut visit: impl FnMut(usize, &TableIndex, Range<usize>)) {
+        let ((first_key, last_key), mut remaining_count) = (self.get_keys(), MAX_BLOCKS_PER_SAMPLE);
+        for (table_index, table) in self.iter_tables(run) {
+            let Some(index) = table.get_index().filter(|_| remaining_count > 0) else { return };
+            let blocks = index.find_blocks(self.keyspace, first_key, last_key);
             let block_count = blocks.len().min(remaining_count);
             remaining_count -= block_count;
-            visit(table_index, blocks.start..blocks.start + block_count);
+            visit(table_index, &index, blocks.start..blocks.start + block_count);
         }
     }
 
@@ -147,28 +152,35 @@ impl Sample {
     }
 }
 
-pub async fn warm_runs(cache: &PartCache, recent_reads: &RecentReads, runs: &[SortedRun]) -> Result<(), TableError> {
+pub async fn warm_runs(
+    cache: &PartCache,
+    recent_reads: &RecentReads,
+    runs: &[SortedRun],
+    scanned_keyspaces: &[KeyspaceId],
+) -> Result<(), TableError> {
     let select_cold = |run: &SortedRun| {
         SortedRun::new(run.tables.iter().filter(|table| !table.is_warm.load(Ordering::Relaxed)).cloned().collect())
     };
     let cold_runs: Vec<SortedRun> = runs.iter().map(select_cold).filter(|run| !run.tables.is_empty()).collect();
     let tables: Vec<&OpenTable> = cold_runs.iter().flat_map(|run| &run.tables).map(|table| &**table).collect();
-    let all_metadata = load_all_metadata(tables.clone()).await?;
+    load_filters(select_filtered_tables(cache, runs, scanned_keyspaces)).await?;
 
     let samples = recent_reads.collect_samples();
     let (mut block_counts, mut value_reads, mut first_table_index) = (ReadCounts::new(), Vec::new(), 0);
     for run in &cold_runs {
+        if !cache.metadata.has_room_for_all() {
+            load_hot_indexes(run, &samples).await?;
+        }
         for samples in samples.chunks(SAMPLES_PER_YIELD) {
             for sample in samples {
-                sample.visit_blocks(run, |index_in_run, block_indexes| {
+                sample.visit_blocks(run, |index_in_run, index, block_indexes| {
                     let table_index = first_table_index + index_in_run;
-                    let metadata = all_metadata[table_index];
-                    if sample.depth == ReadDepth::Values && metadata.index.has_values(block_indexes.start) {
-                        value_reads.push((sample, table_index, metadata.locate_block(block_indexes.start)));
+                    if sample.depth == ReadDepth::Values && index.has_values(block_indexes.start) {
+                        value_reads.push((sample, table_index, index.locate_block(block_indexes.start)));
                     }
-                    block_indexes.for_each(|index| {
-                        count_reads(&mut block_counts, table_index, metadata.locate_block(index), sample)
-                    });
+                    for block_index in block_indexes {
+                        count_reads(&mut block_counts, table_index, index.locate_block(block_index), sample);
+                    }
                 });
             }
             yield_once().await;
@@ -189,9 +201,40 @@ pub async fn warm_runs(cache: &PartCache, recent_reads: &RecentReads, runs: &[So
     Ok(())
 }
 
-pub async fn load_all_metadata(tables: Vec<&OpenTable>) -> Result<Vec<&TableMetadata>, TableError> {
-    let loads: Vec<_> = tables.into_iter().map(|table| table.load_metadata(ReadPriority::Warming)).collect();
-    stream::iter(loads).buffered(MAX_CONCURRENT_REQUESTS).try_collect().await
+/// The cold tables of `runs` whose filters are loaded in advance. If some must be omitted, those are the ones that no
+/// lookup needs, and then those of the oldest runs, in which lookups fail least often.
+fn select_filtered_tables<'a>(
+    cache: &PartCache,
+    runs: &'a [SortedRun],
+    scanned_keyspaces: &[KeyspaceId],
+) -> Vec<&'a OpenTable> {
+    let has_room_for_all = cache.metadata.has_room_for_all();
+    let mut remaining_bytes = cache.metadata.max_resident_bytes.saturating_add(cache.parts.capacity() / 2);
+    let tables = runs.iter().flat_map(|run| &run.tables).map(|table| &**table).filter(|OpenTable { info, .. }| {
+        let keyspace = info.first_key.keyspace;
+        has_room_for_all || keyspace != info.last_key.keyspace || !scanned_keyspaces.contains(&keyspace)
+    });
+    let fitting_tables = tables.map_while(|table| {
+        remaining_bytes = remaining_bytes.checked_sub(table.info.filter.length)?;
+        Some(table)
+    });
+    fitting_tables.filter(|table| !table.is_warm.load(Ordering::Relaxed)).collect()
+}
+
+/// While all metadata fits its limit, this loads the indexes too.
+pub async fn load_filters(tables: Vec<&OpenTable>) -> Result<(), TableError> {
+    run_loads(tables.into_iter().map(|table| table.load_filter(ReadPriority::Warming).map_ok(drop)).collect()).await
+}
+
+async fn load_hot_indexes(run: &SortedRun, samples: &[Sample]) -> Result<(), TableError> {
+    let hot_samples = samples.iter().filter(|sample| sample.read_count >= MIN_READ_COUNT);
+    let tables: BTreeMap<_, _> =
+        hot_samples.flat_map(|sample| sample.iter_tables(run).take(MAX_TABLES_PER_SAMPLE)).collect();
+    run_loads(tables.into_values().map(|table| table.load_index(ReadPriority::Warming).map_ok(drop)).collect()).await
+}
+
+async fn run_loads(loads: Vec<impl Future<Output = Result<(), TableError>>>) -> Result<(), TableError> {
+    stream::iter(loads).buffer_unordered(MAX_CONCURRENT_REQUESTS).try_collect().await
 }
 
 fn count_reads(counts: &mut ReadCounts, table_index: usize, location: PartLocation, sample: &Sample) {
@@ -219,7 +262,7 @@ async fn load_hottest_parts(
         locations.sort_unstable_by_key(|location| location.extent.offset);
         loads.extend(group_into_spans(locations).map(|span| load_hot_span(table, span)));
     }
-    stream::iter(loads).buffer_unordered(MAX_CONCURRENT_REQUESTS).try_collect().await
+    run_loads(loads).await
 }
 
 async fn load_hot_span(table: &OpenTable, span: &[PartLocation]) -> Result<(), TableError> {

@@ -11,7 +11,7 @@ use slotdb_format::ids::Position;
 use slotdb_format::log::{StateKey, StoredValue};
 use slotdb_format::model::{KeyRange, Value};
 use slotdb_format::time::Timestamp;
-use slotdb_lsm::table::{ReadPriority, TableBuilder, TableCursor, TableError, verify_table};
+use slotdb_lsm::table::{CacheConfig, ReadPriority, TableBuilder, TableCursor, TableError, verify_table};
 use slotdb_lsm::{BaseReader, HeaderReader, ScanRequest, Scanner};
 
 use crate::fixture::{Entries, LoggingStore, create_key, draw_bytes, draw_rows, read_cursor, scan_all};
@@ -91,10 +91,13 @@ fn reads_return_the_newest_entry_with_any_cache_size() {
         runs.insert(0, store.write_run(&changes, table_bytes));
         entries.extend(changes);
     }
-    for cache_bytes in [0, 2 << 20, 1 << 30] {
-        let reader = store.open_reader(&runs, cache_bytes);
+    for (cache_bytes, resident_metadata_bytes) in
+        [(0, 1 << 30), (2 << 20, 1 << 30), (1 << 30, 1 << 30), (0, 0), (2 << 20, 10_000)]
+    {
+        let config = CacheConfig { resident_metadata_bytes, ..CacheConfig::new(cache_bytes) };
+        let (_, reader) = store.open_configured_reader(&runs, config);
         assert_reads_match(&*reader, &entries, &mut random);
-        block_on(reader.warm_caches()).unwrap();
+        block_on(reader.warm_caches(&[])).unwrap();
         assert_reads_match(&*reader, &entries, &mut random);
     }
 }

@@ -24,7 +24,7 @@ fn an_uncached_row_takes_one_small_read_and_an_absent_key_none() {
     let runs =
         [300, 3000, 30_000].map(|row_count| store.write_run(&draw_rows(&mut random, row_count, 300..1500), 4 << 20));
     let reader = store.open_reader(&runs, 2 << 20);
-    block_on(reader.warm_caches()).unwrap();
+    block_on(reader.warm_caches(&[])).unwrap();
     store.take_read_totals();
     for _ in 0..2000 {
         let key = create_key(1, 2 * random.random_range(1..=30_000));
@@ -136,7 +136,7 @@ fn hot_rows_stay_cached_when_they_move_to_new_tables_and_others_are_not_loaded()
             }
             let new_reader = open_new_reader();
             store.take_read_totals();
-            block_on(new_reader.warm_caches()).unwrap();
+            block_on(new_reader.warm_caches(&[])).unwrap();
             assert!(store.take_read_totals().1 < 1 << 20);
             reader = new_reader;
             read_hot_rows(&*reader);

@@ -16,8 +16,8 @@ use slotdb_format::ids::{CheckpointNumber, KeyspaceId, Position};
 use slotdb_format::log::{StateKey, StoredValue};
 use slotdb_format::model::{KeyRange, Value};
 use slotdb_lsm::table::{
-    Manifest, MemoryTableStore, ReadPriority, TableBuilder, TableCache, TableCursor, TableError, TableInfo, TableName,
-    TableReader, TableStore,
+    CacheConfig, Manifest, MemoryTableStore, ReadPriority, TableBuilder, TableCache, TableCursor, TableError,
+    TableInfo, TableName, TableReader, TableStore,
 };
 use slotdb_lsm::{BaseReader, ScanRequest, get_successor, scan_records, yield_once};
 
@@ -81,8 +81,17 @@ impl LoggingStore {
     }
 
     pub fn open_reader(self: &Arc<Self>, runs: &[Run], cache_bytes: u64) -> Arc<TableReader> {
+        self.open_configured_reader(runs, CacheConfig::new(cache_bytes)).1
+    }
+
+    pub fn open_configured_reader(
+        self: &Arc<Self>,
+        runs: &[Run],
+        config: CacheConfig,
+    ) -> (Arc<TableCache>, Arc<TableReader>) {
         let manifest = Manifest::decode(&Manifest { runs: runs.to_vec() }.encode()).unwrap();
-        TableCache::new(self.clone(), cache_bytes).open_reader(&manifest)
+        let cache = TableCache::with_config(self.clone(), config);
+        (cache.clone(), cache.open_reader(&manifest))
     }
 }
 

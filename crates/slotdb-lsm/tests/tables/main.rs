@@ -3,4 +3,5 @@
 mod contents;
 mod costs;
 mod fixture;
+mod metadata;
 mod sharing;

@@ -111,7 +111,7 @@ impl Fixture {
             0 => check_get(&state, &keys).await?,
             1 => check_scan(&state, keys[0]..ROW_COUNT.min(keys[0] + 2 * key_count), random.random()).await?,
             2 => check_transaction(&state, &keys).await?,
-            3 => reader.warm_caches().await?,
+            3 => reader.warm_caches(&[]).await?,
             4 => {
                 let (name, info) = self.manifest.runs[0][0].clone();
                 verify_table(self.cache.get_store().clone(), name, info).await?;

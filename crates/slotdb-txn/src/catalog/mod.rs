@@ -196,6 +196,12 @@ impl Catalog {
         index.map_or(Some(table.keyspace), |index| Some(table.get_ready_index(index).ok()?.keyspace))
     }
 
+    /// The keyspaces of the indexes that are not unique. They are only scanned, so they need no filter.
+    pub fn list_scanned_keyspaces(&self) -> Vec<KeyspaceId> {
+        let indexes = self.iter_tables().flat_map(Table::iter_maintained_indexes);
+        indexes.filter(|index| !index.is_unique).map(|index| index.keyspace).collect()
+    }
+
     /// Whether `index` of `table` was ready in format 1 and is not ready yet.
     pub fn is_index_rebuilding(&self, table: &Name, index: &Name) -> bool {
         let is_rebuilding = |candidate: &Index| candidate.name == *index && candidate.is_rebuilding();

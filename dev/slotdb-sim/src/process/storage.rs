@@ -18,7 +18,7 @@ use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse
 use slotdb_format::time::Instant;
 use slotdb_history::HistoryBucket;
 use slotdb_lsm::compaction::TreeConfig;
-use slotdb_lsm::table::{MemoryTableStore, ReadPriority, TableError, TableName, TableStore};
+use slotdb_lsm::table::{CacheConfig, MemoryTableStore, ReadPriority, TableError, TableName, TableStore};
 use slotdb_mirror::MirrorBucket;
 
 use crate::environment::{Command, CommandResult, join_zone_path, split_zone_path};
@@ -34,6 +34,14 @@ pub struct EngineSettings {
     /// A short page stands for large records.
     pub load_page_limit: usize,
     pub history_step_bytes: usize,
+}
+
+impl EngineSettings {
+    /// With a cache of a few blocks, the metadata of a few tables is resident.
+    pub fn get_cache_config(&self) -> CacheConfig {
+        let resident_metadata_bytes = if self.cache_bytes == 0 { u64::MAX } else { self.cache_bytes / 8 };
+        CacheConfig { capacity_bytes: self.cache_bytes, resident_metadata_bytes, load_page_limit: self.load_page_limit }
+    }
 }
 
 /// Queues the commands of one node's tasks until its driver sends them.

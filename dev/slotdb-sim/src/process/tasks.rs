@@ -86,8 +86,7 @@ pub struct Tasks {
 impl Tasks {
     pub fn new(settings: EngineSettings, retention: Retention, has_zones: bool, first_table_id: u128) -> Self {
         let (bucket, engine_tasks) = (BucketClient::default(), Arc::new(TaskQueue::default()));
-        let cache =
-            TableCache::with_load_page_limit(Arc::new(bucket.clone()), settings.cache_bytes, settings.load_page_limit);
+        let cache = TableCache::with_config(Arc::new(bucket.clone()), settings.get_cache_config());
         let spawners = [engine_tasks.clone() as _, engine_tasks.clone() as _];
         let run_writer = RunWriter::new(settings.tree, cache.clone(), spawners, first_table_id);
         let archive_writer =
@@ -299,7 +298,7 @@ async fn open_record(
     let reader = record.open_reader(cache)?;
     if is_warming {
         // What is still cold is loaded on demand.
-        reader.warm_caches().await.ok();
+        reader.warm_caches(&record.catalog.list_scanned_keyspaces()).await.ok();
     }
     Ok(Input::Checkpoint(record.to_checkpoint(reader)))
 }
