@@ -150,6 +150,8 @@ pub enum PlantedBug {
     FlushJobDropsRemovals,
     /// The runs of one checkpoint lie below those of earlier positions.
     StackFlushedRunsInReverse,
+    /// A read waits for the owner of its chunk without a hedge.
+    WaitForSilentOwner,
     /// A checkpoint includes a finished flush job although an earlier one is still running.
     PublishAfterFlushGap,
     /// A checkpoint declares the generation of a flush job that it does not include settled.

@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::inputs::Event;
 use crate::jobs::PeerJobNetwork;
 use crate::reads::run_history_read;
+use crate::shared_cache::PeerCacheNetwork;
 
 pub struct Checkpoints {
     pub service: CheckpointService,
@@ -31,7 +32,7 @@ impl Checkpoints {
             let _runtime = context.runtimes.background.enter();
             ObjectClient::from_bucket(&options.bucket)
         };
-        let opening = CheckpointService::open(client, config, move |checkpoint| {
+        let opening = CheckpointService::open(client.clone(), config, move |checkpoint| {
             callback_context.inputs.push_completion(Event::Input(Input::Checkpoint(checkpoint)));
         });
         let result = AbortOnDropHandle::new(context.runtimes.background.spawn(opening)).await;
@@ -42,6 +43,11 @@ impl Checkpoints {
             .jobs
             .get_or_init(|| service.get_jobs().clone())
             .set_network(Arc::new(PeerJobNetwork(context.peer_client.clone())));
+        service.get_table_cache().set_network(Arc::new(PeerCacheNetwork {
+            peer_client: context.peer_client.clone(),
+            object_client: client,
+            runtime: context.runtimes.background.clone(),
+        }));
         Ok((Self { service, context: context.clone() }, checkpoint))
     }
 

@@ -26,6 +26,7 @@ mod read_executor;
 mod reads;
 pub mod security;
 mod segments;
+mod shared_cache;
 mod statistics;
 mod store_access;
 mod store_proxy;

@@ -13,6 +13,10 @@ pub async fn handle_peer_request(context: Arc<Context>, request: PeerRequest) ->
         PeerRequest::Echo(bytes) => PeerResponse::Echo(bytes),
         PeerRequest::Job(job) => PeerResponse::Job(crate::jobs::handle_job(&context, job).await),
         PeerRequest::Store(request) => PeerResponse::Store(execute_for_peer(context, request).await),
+        PeerRequest::ReadTable(request) => match context.checkpoint_service.get().and_then(Weak::upgrade) {
+            Some(service) => PeerResponse::Table(service.get_table_cache().serve_range(request).await),
+            None => PeerResponse::Table(None),
+        },
         PeerRequest::ReadSegment { name, range } => {
             let service = context.checkpoint_service.get().and_then(Weak::upgrade);
             PeerResponse::Segment(

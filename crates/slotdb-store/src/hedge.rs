@@ -29,6 +29,10 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 pub(crate) struct GetHedger(Mutex<LatencyEstimator>);
 
 impl GetHedger {
+    pub fn get_delay(&self) -> Duration {
+        self.0.lock().get_hedge_delay().min(MAX_HEDGE_DELAY)
+    }
+
     /// Reads `range` of an object that never changes. The result is shorter if the object ends within it.
     pub async fn get_range(
         &self,
@@ -61,7 +65,7 @@ impl GetHedger {
         limiter: &RateLimiter,
         start_attempt: impl Fn() -> F,
     ) -> F::Output {
-        let (started_at, delay) = (Instant::now(), self.0.lock().get_hedge_delay());
+        let (started_at, delay) = (Instant::now(), self.get_delay());
         let result = race_attempts(delay, limiter, start_attempt).await;
         if result.is_ok() {
             // If a later attempt won, this is a lower bound of the first one's latency.

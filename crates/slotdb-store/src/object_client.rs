@@ -127,6 +127,11 @@ impl ObjectClient {
         Self { substitute_floor: Some(floor), ..self }
     }
 
+    /// The time after which a GET is sent again.
+    pub fn get_hedge_delay(&self) -> Duration {
+        self.hedger.get_delay()
+    }
+
     pub(crate) fn get_read_budgets(&self) -> &ReadBudgets {
         &self.read_budgets
     }

@@ -142,6 +142,10 @@ impl CheckpointService {
         &self.shared.jobs
     }
 
+    pub fn get_table_cache(&self) -> &Arc<TableCache> {
+        &self.shared.cache
+    }
+
     pub fn get_segment_fetcher(&self) -> Arc<SegmentFetcher> {
         self.shared.history.get_segment_fetcher().clone()
     }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use slotdb_format::ids::NodeId;
 use slotdb_format::segment::SegmentName;
 use slotdb_format::store_proxy::{ProxyRequest, ProxyResponse};
+use slotdb_lsm::table::{CacheOwners, RangeRequest};
 
 use super::STANDBY_PING_INTERVAL;
 
@@ -31,6 +32,7 @@ pub enum PeerRequest {
         name: SegmentName,
         range: Range<u64>,
     },
+    ReadTable(RangeRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +42,8 @@ pub enum PeerResponse {
     Store(ProxyResponse),
     /// `None` unless the node has the range in memory.
     Segment(Option<Bytes>),
+    /// `None` unless the node has the table open and can read it.
+    Table(Option<Bytes>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -91,6 +95,12 @@ impl Members {
         followers.map(|member| member.address.clone()).collect()
     }
 
+    /// The followers. The leader's link and processors are left to the log.
+    pub fn list_cache_owners(&self) -> CacheOwners {
+        let addresses = self.all.iter().skip(1).map(|member| member.address.clone()).collect();
+        CacheOwners { addresses, own_address: self.own_address.clone() }
+    }
+
     pub fn find_address(&self, node_id: NodeId) -> Option<&str> {
         self.all.iter().find(|member| member.node_id == node_id).map(|member| &*member.address)
     }
@@ -105,6 +115,16 @@ pub fn send_job(client: &dyn PeerClient, address: &str, job: Bytes) -> BoxFuture
             _ => Err("the node answered a job with a response of another kind".to_owned()),
         }
     })
+}
+
+/// The bytes with which the node at `address` answers `request`.
+pub fn read_from_owner(
+    client: &dyn PeerClient,
+    address: &str,
+    request: RangeRequest,
+) -> BoxFuture<'static, Option<Bytes>> {
+    let to_bytes = |result| if let Ok(PeerResponse::Table(bytes)) = result { bytes } else { None };
+    client.send_request(address, PeerRequest::ReadTable(request)).map(to_bytes).boxed()
 }
 
 /// Asks the node that has written the segment `name` for `range` of it. Gives `None` if that takes about as long as a GET.

@@ -3,10 +3,12 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use slotdb_format::collections::HashMap;
 
 use super::open_table::OpenTable;
+use super::owners::{CacheNetwork, OwnerClient, RangeRequest, get_priority};
 use super::parts::PartCache;
 use super::warming::RecentReads;
 use super::{Manifest, TableInfo, TableName, TableStore};
@@ -15,7 +17,6 @@ use crate::base::DEFAULT_LOAD_PAGE_LIMIT;
 pub struct TableCache {
     pub(super) part_cache: Arc<PartCache>,
     pub(super) recent_reads: RecentReads,
-    pub(super) load_page_limit: usize,
     open_tables: Mutex<HashMap<TableName, Weak<OpenTable>>>,
 }
 
@@ -25,13 +26,23 @@ pub struct CacheConfig {
     pub capacity_bytes: u64,
     /// For filters and indexes, in addition.
     pub resident_metadata_bytes: u64,
+    /// The unit in which an owner caches the stored bytes of its chunks.
+    pub page_bytes: u64,
+    /// How much the store keeps of what it has read, as on a disk.
+    pub store_copy_bytes: u64,
     /// What readers return from [`crate::BaseReader::get_load_page_limit`].
     pub load_page_limit: usize,
 }
 
 impl CacheConfig {
-    pub fn new(capacity_bytes: u64) -> Self {
-        Self { capacity_bytes, resident_metadata_bytes: 1 << 30, load_page_limit: DEFAULT_LOAD_PAGE_LIMIT }
+    pub const fn new(capacity_bytes: u64) -> Self {
+        Self {
+            capacity_bytes,
+            resident_metadata_bytes: 1 << 30,
+            page_bytes: 8 << 10,
+            store_copy_bytes: 0,
+            load_page_limit: DEFAULT_LOAD_PAGE_LIMIT,
+        }
     }
 }
 
@@ -44,9 +55,19 @@ impl TableCache {
         Arc::new(Self {
             part_cache: Arc::new(PartCache::new(store, config)),
             recent_reads: RecentReads::default(),
-            load_page_limit: config.load_page_limit,
             open_tables: Mutex::default(),
         })
+    }
+
+    /// Shares the cache with the nodes of `network`. Only the first call counts.
+    pub fn set_network(&self, network: Arc<dyn CacheNetwork>) {
+        self.part_cache.owner_client.get_or_init(|| Arc::new(OwnerClient::new(network)));
+    }
+
+    /// Answers another node. `None` if no open checkpoint has the range, or if it cannot be read.
+    pub async fn serve_range(&self, RangeRequest { name, range, is_bulk }: RangeRequest) -> Option<Bytes> {
+        let table = self.open_tables.lock().get(&name)?.upgrade();
+        table.filter(|table| table.is_shared(&range))?.read_pages(range, get_priority(is_bulk)).await.ok()
     }
 
     /// The size of all cached parts and of the resident metadata.
@@ -64,9 +85,7 @@ impl TableCache {
         open_tables.retain(|_, table| table.strong_count() > 0);
         let mut open_table = |(name, info): &(TableName, TableInfo)| {
             let entry = open_tables.entry(*name).or_default();
-            let table = entry
-                .upgrade()
-                .unwrap_or_else(|| Arc::new(OpenTable::new(self.part_cache.clone(), *name, info.clone())));
+            let table = entry.upgrade().unwrap_or_else(|| OpenTable::new(self.part_cache.clone(), *name, info.clone()));
             *entry = Arc::downgrade(&table);
             table
         };

@@ -144,16 +144,16 @@ impl OpenTable {
     async fn fetch_metadata(&self, extent: Extent, priority: ReadPriority) -> Result<Part, TableError> {
         let has_room_for_all = self.cache.metadata.has_room_for_all();
         let range = if has_room_for_all { self.info.get_metadata_range() } else { extent.get_range() };
-        let bytes = self.read_range(range.clone(), priority).await?;
-        let keep_section = |extent: Extent| {
-            let stored = slice_extent(&bytes, range.start, extent);
-            self.keep_metadata(extent, stored, has_room_for_all)
-                .map_err(|error| self.discard_damaged(range.clone(), error))
+        let keep_sections = |bytes: &[u8]| {
+            let keep_section =
+                |extent| self.keep_metadata(extent, slice_extent(bytes, range.start, extent), has_room_for_all);
+            if has_room_for_all {
+                keep_section(if extent == self.info.filter { self.info.index } else { self.info.filter })?;
+            }
+            keep_section(extent)
         };
-        if has_room_for_all {
-            keep_section(if extent == self.info.filter { self.info.index } else { self.info.filter })?;
-        }
-        keep_section(extent)
+        let decode = |bytes: &[u8]| keep_sections(bytes).map_err(|error| self.discard_damaged(range.clone(), error));
+        self.read_checked(range.clone(), priority, decode).await
     }
 
     /// Decodes and keeps `stored`, unless another reader of the same response has done so.

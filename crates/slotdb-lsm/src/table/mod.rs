@@ -12,6 +12,7 @@
 
 mod builder;
 mod cache;
+mod chunks;
 mod cursor;
 mod filter;
 mod format1;
@@ -21,6 +22,7 @@ mod info;
 mod manifest;
 mod metadata;
 mod open_table;
+mod owners;
 mod parts;
 mod readahead;
 mod reader;
@@ -39,6 +41,7 @@ pub use cache::{CacheConfig, TableCache};
 pub use cursor::{CursorBlock, TableCursor};
 pub use info::{Sample, TABLE_DIRECTORY, TableFormat, TableInfo, TableName, TableSummary};
 pub use manifest::Manifest;
+pub use owners::{CacheNetwork, CacheOwners, RangeRequest};
 pub use reader::TableReader;
 pub use store::{MemoryTableStore, TableError, TableStore};
 pub use verify::verify_table;

@@ -1,10 +1,10 @@
 //! One table of an open checkpoint, read through the cache.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use slotdb_format::block::Extent;
@@ -12,6 +12,7 @@ use slotdb_format::codec::DecodeError;
 use slotdb_format::collections::HashSet;
 use slotdb_format::ids::KeyspaceId;
 
+use super::chunks::ChunkState;
 use super::index::decode_block;
 use super::metadata::ResidentMetadata;
 use super::parts::{Part, PartCache};
@@ -32,7 +33,9 @@ pub struct OpenTable {
     pub is_warm: AtomicBool,
     pub(super) cache: Arc<PartCache>,
     pub(super) resident: ResidentMetadata,
-    reads: SharedReads,
+    pub(super) chunks: ChunkState,
+    pub(super) reads: SharedReads,
+    pub(super) weak_self: Weak<Self>,
     /// The parts that have ever been cached.
     cached_offsets: Mutex<HashSet<u64>>,
 }
@@ -46,10 +49,22 @@ pub struct PartLocation {
 }
 
 impl OpenTable {
-    pub fn new(cache: Arc<PartCache>, name: TableName, info: TableInfo) -> Self {
+    pub fn new(cache: Arc<PartCache>, name: TableName, info: TableInfo) -> Arc<Self> {
         cache.metadata.add_table(&info);
-        let (resident, reads, cached_offsets) = Default::default();
-        Self { name, info, is_warm: false.into(), cache, resident, reads, cached_offsets }
+        cache.table_bytes.fetch_add(info.byte_count, Relaxed);
+        let (is_warm, resident, reads, cached_offsets) = Default::default();
+        let chunks = ChunkState::new(info.byte_count, cache.config.page_bytes);
+        Arc::new_cyclic(|weak| Self {
+            name,
+            info,
+            is_warm,
+            cache,
+            resident,
+            chunks,
+            reads,
+            weak_self: weak.clone(),
+            cached_offsets,
+        })
     }
 
     pub fn get_cached_part(&self, extent: Extent) -> Option<Part> {
@@ -70,7 +85,7 @@ impl OpenTable {
         if let Some(part) = self.get_cached_part(location.extent) {
             return Ok(part);
         }
-        self.cache_part(location, &self.read_range(location.extent.get_range(), priority).await?)
+        Ok(self.load_span(&[location], priority).await?.remove(0))
     }
 
     /// Loads a part for a sequential scan, from the readahead.
@@ -105,18 +120,16 @@ impl OpenTable {
     /// Reads `span`, which [`group_into_spans`] made, with one request. Tasks that miss its first part share it.
     pub async fn load_span(&self, span: &[PartLocation], priority: ReadPriority) -> Result<Vec<Part>, TableError> {
         let range = span[0].extent.offset..span[span.len() - 1].extent.get_range().end;
-        let bytes = self.read_range(range.clone(), priority).await?;
-        span.iter()
-            .map(|location| self.cache_part(*location, slice_extent(&bytes, range.start, location.extent)))
-            .collect()
+        self.read_checked(range.clone(), priority, |bytes| {
+            span.iter()
+                .map(|location| self.cache_part(*location, slice_extent(bytes, range.start, location.extent)))
+                .collect()
+        })
+        .await
     }
 
     pub fn has_readahead(&self, extent: Extent) -> bool {
         self.cache.readahead.contains(self.name, extent.offset)
-    }
-
-    pub(super) async fn read_range(&self, range: Range<u64>, priority: ReadPriority) -> Result<Bytes, TableError> {
-        self.reads.read_range(&*self.cache.store, self.name, range, priority).await
     }
 
     /// Decodes and caches `stored`, unless another reader of the same response has done so.
@@ -151,6 +164,7 @@ impl OpenTable {
 impl Drop for OpenTable {
     fn drop(&mut self) {
         self.cache.metadata.remove_table(&self.info, &self.resident);
+        self.cache.table_bytes.fetch_sub(self.info.byte_count, Relaxed);
         self.cache.readahead.remove_table(self.name);
         for offset in self.cached_offsets.get_mut().drain() {
             self.cache.parts.remove(&(self.name, offset));

@@ -3,7 +3,8 @@
 //! Every entry is keyed by an immutable table, so none can be stale. The replacement policy is
 //! Clock-PRO: an entry that is read once, as by a long scan, does not displace one that is read again.
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -14,6 +15,7 @@ use slotdb_format::block::RowBlock;
 use super::filter::TableFilter;
 use super::index::TableIndex;
 use super::metadata::MetadataBudget;
+use super::owners::OwnerClient;
 use super::readahead::Readahead;
 use super::{CacheConfig, TableName, TableStore};
 
@@ -30,6 +32,7 @@ pub type PartKey = (TableName, u64);
 #[derive(Clone)]
 pub enum Part {
     Block(Arc<RowBlock>),
+    /// A decoded value, or a page of stored bytes.
     Value(Bytes),
     Filter(Arc<TableFilter>),
     Index(Arc<TableIndex>),
@@ -40,13 +43,17 @@ pub struct PartCache {
     pub parts: Cache<PartKey, Part, ByteWeighter, FixedState>,
     pub readahead: Readahead,
     pub metadata: MetadataBudget,
+    pub config: CacheConfig,
+    pub owner_client: OnceLock<Arc<OwnerClient>>,
+    /// The size of all open tables.
+    pub table_bytes: AtomicU64,
+    /// Each load of a whole chunk holds a clone.
+    pub fill_token: Arc<()>,
 }
 
 impl PartCache {
-    pub fn new(
-        store: Arc<dyn TableStore>,
-        CacheConfig { capacity_bytes, resident_metadata_bytes, .. }: CacheConfig,
-    ) -> Self {
+    pub fn new(store: Arc<dyn TableStore>, config: CacheConfig) -> Self {
+        let CacheConfig { capacity_bytes, resident_metadata_bytes, .. } = config;
         let readahead = Readahead::new(capacity_bytes / 8);
         let part_bytes = capacity_bytes - capacity_bytes / 8;
         let options = OptionsBuilder::new()
@@ -57,7 +64,9 @@ impl PartCache {
             .build()
             .expect("the capacity is set");
         let parts = Cache::with_options(options, ByteWeighter, FixedState::default(), DefaultLifecycle::default());
-        Self { store, parts, readahead, metadata: MetadataBudget::new(resident_metadata_bytes) }
+        let (metadata, (owner_client, table_bytes, fill_token)) =
+            (MetadataBudget::new(resident_metadata_bytes), Default::default());
+        Self { store, parts, readahead, metadata, config, owner_client, table_bytes, fill_token }
     }
 }
 

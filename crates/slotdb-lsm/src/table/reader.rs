@@ -293,7 +293,7 @@ impl BaseReader for TableReader {
     }
 
     fn get_load_page_limit(&self) -> usize {
-        self.cache.load_page_limit
+        self.cache.part_cache.config.load_page_limit
     }
 
     fn record_scan(&self, keyspace: KeyspaceId, first_key: &[u8], last_key: &[u8]) {

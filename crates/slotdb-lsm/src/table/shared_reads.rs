@@ -11,8 +11,7 @@ use futures::future::{BoxFuture, WeakShared};
 use parking_lot::Mutex;
 use slotdb_format::collections::HashMap;
 
-use super::TableName;
-use super::store::{TableError, TableStore};
+use super::store::TableError;
 use crate::base::ReadPriority;
 
 #[derive(Default)]
@@ -27,13 +26,12 @@ struct Request {
 }
 
 impl SharedReads {
-    /// The bytes of `range` in table `name`, from a request in flight that starts with them, or else from a new one.
+    /// The bytes of `range`, from a request in flight that starts with them, or else from `start_request`.
     pub async fn read_range(
         &self,
-        store: &dyn TableStore,
-        name: TableName,
         range: Range<u64>,
         priority: ReadPriority,
+        start_request: impl FnOnce() -> BoxFuture<'static, Result<Bytes, TableError>>,
     ) -> Result<Bytes, TableError> {
         let key = (range.start, priority.min(ReadPriority::Bulk) as u8);
         let response = {
@@ -43,7 +41,7 @@ impl SharedReads {
                 if requests.len() == requests.capacity() {
                     requests.retain(|_, request| request.response.upgrade().is_some());
                 }
-                let response = store.get_range(name, range.clone(), priority).shared();
+                let response = start_request().shared();
                 let weak_response = response.downgrade().expect("the response has not been polled");
                 requests.insert(key, Request { end_offset: range.end, response: weak_response });
                 response

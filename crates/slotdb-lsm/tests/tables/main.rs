@@ -4,4 +4,5 @@ mod contents;
 mod costs;
 mod fixture;
 mod metadata;
+mod owners;
 mod sharing;

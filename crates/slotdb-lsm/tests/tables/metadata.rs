@@ -13,8 +13,7 @@ use crate::fixture::{LoggingStore, Run, create_key, create_request, draw_rows, s
 
 const ROW_COUNT: u32 = 400_000;
 /// The filters of `ROW_COUNT` rows take about 1 MB.
-const SMALL_CONFIG: CacheConfig =
-    CacheConfig { capacity_bytes: 200_000, resident_metadata_bytes: 100_000, load_page_limit: 1 };
+const SMALL_CONFIG: CacheConfig = CacheConfig { resident_metadata_bytes: 100_000, ..CacheConfig::new(200_000) };
 
 fn create_run() -> (Arc<LoggingStore>, Run, StdRng) {
     let (store, mut random) = (Arc::<LoggingStore>::default(), StdRng::seed_from_u64(1));

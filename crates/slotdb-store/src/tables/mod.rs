@@ -9,14 +9,18 @@ use std::sync::Arc;
 
 pub(crate) use bucket::read_budgeted_range;
 use disk_cache::{DiskCache, UnopenedCache};
-use slotdb_lsm::table::{TableCache, TableStore};
+use slotdb_lsm::table::{CacheConfig, TableCache, TableStore};
 
 use crate::{ObjectClient, StorageConfig};
 
 pub fn create_table_cache(client: ObjectClient, config: &StorageConfig) -> Arc<TableCache> {
+    let mut cache_config = CacheConfig::new(config.cache_bytes);
     let store: Arc<dyn TableStore> = match &config.cache_directory {
         Some(directory) => match DiskCache::open(client.clone(), directory, config.disk_cache_bytes) {
-            Ok(disk_cache) => Arc::new(disk_cache),
+            Ok(disk_cache) => {
+                cache_config.store_copy_bytes = config.disk_cache_bytes;
+                Arc::new(disk_cache)
+            }
             Err(error) => {
                 tracing::warn!(%error, ?directory, "running without the disk cache");
                 Arc::new(UnopenedCache { client, directory: directory.clone() })
@@ -24,5 +28,5 @@ pub fn create_table_cache(client: ObjectClient, config: &StorageConfig) -> Arc<T
         },
         None => Arc::new(client),
     };
-    TableCache::new(store, config.cache_bytes)
+    TableCache::with_config(store, cache_config)
 }

@@ -77,6 +77,8 @@ define_statistics! {
     merge_job_count,
     sent_job_count,
     repeated_job_count,
+    /// Ranges of tables that a node has read for another.
+    owner_read_count,
     /// Checkpoints that were deleted while an older one stayed, and archive objects that a merge replaced.
     thinned_checkpoint_count,
     merged_archive_object_count,

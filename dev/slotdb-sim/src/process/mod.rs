@@ -6,6 +6,7 @@ mod mirror;
 mod node;
 mod peer_requests;
 mod scheduler;
+mod shared_cache;
 mod storage;
 mod store_routes;
 mod tasks;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use slotdb_checkpoint::Retention;
-use slotdb_cluster::wire::requests::PeerError;
+use slotdb_cluster::wire::requests::{PeerError, PeerResponse};
 use slotdb_cluster::wire::v4;
 use slotdb_cluster::{CloseCause, Input, Node, NodeConfig, NodeTuning, Output, PeerLink, ReadOutcome};
 use slotdb_format::cluster_version::ClusterVersion;
@@ -408,6 +408,8 @@ impl Machine {
                 TaskResult::Read(ReadOutcome::Retry(retry)) => Input::RetryRead(retry),
                 TaskResult::Input(input) => input,
                 TaskResult::PeerResponse(socket_id, response) => {
+                    context.oracle.statistics.owner_read_count +=
+                        u64::from(matches!(response, Some(PeerResponse::Table(Some(_)))));
                     let result = response.ok_or(PeerError::Unreachable);
                     process.exchanges.send_response(socket_id, result, &mut context.environment);
                     continue;

@@ -37,10 +37,16 @@ pub struct EngineSettings {
 }
 
 impl EngineSettings {
-    /// With a cache of a few blocks, the metadata of a few tables is resident.
+    /// With a cache of a few blocks, the metadata of a few tables is resident. A chunk has 8 blocks.
     pub fn get_cache_config(&self) -> CacheConfig {
         let resident_metadata_bytes = if self.cache_bytes == 0 { u64::MAX } else { self.cache_bytes / 8 };
-        CacheConfig { capacity_bytes: self.cache_bytes, resident_metadata_bytes, load_page_limit: self.load_page_limit }
+        let page_bytes = self.tree.block_bytes.div_ceil(16) as u64;
+        CacheConfig {
+            resident_metadata_bytes,
+            page_bytes,
+            load_page_limit: self.load_page_limit,
+            ..CacheConfig::new(self.cache_bytes)
+        }
     }
 }
 

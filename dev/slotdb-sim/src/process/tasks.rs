@@ -30,6 +30,7 @@ use slotdb_txn::keyspace::{IDEMPOTENCY_KEYS, WRITERS};
 
 use super::jobs::SimulatedJobNetwork;
 use super::peer_requests::QueueingPeerClient;
+use super::shared_cache::SimulatedCacheNetwork;
 use super::storage::{BucketClient, EngineSettings, TaskQueue, ZoneClient};
 use super::store_routes::StoreRoutes;
 use crate::environment::{SocketId, ZONAL_BUCKET_IDS};
@@ -92,6 +93,8 @@ impl Tasks {
         let archive_writer =
             ArchiveWriter::new(settings.archive, Arc::new(bucket.clone()), engine_tasks.clone(), first_table_id);
         let peer_client: Arc<QueueingPeerClient> = Arc::default();
+        let (clock, spawner) = (bucket.clone(), engine_tasks.clone());
+        cache.set_network(Arc::new(SimulatedCacheNetwork { peer_client: peer_client.clone(), clock, spawner }));
         let segments = SegmentFetcher::new(Arc::new(bucket.clone()), settings.cache_bytes);
         let (client, clock) = (peer_client.clone(), bucket.clone());
         segments.set_peers(Box::new(move |name, range| {
@@ -143,6 +146,10 @@ impl Tasks {
             }
             PeerRequest::Store(request) => {
                 self.store_routes.execute_for_peer(request).map(PeerResponse::Store).boxed_local()
+            }
+            PeerRequest::ReadTable(request) => {
+                let cache = self.cache.clone();
+                async move { PeerResponse::Table(cache.serve_range(request).await) }.boxed_local()
             }
             PeerRequest::ReadSegment { name, range } => {
                 std::future::ready(PeerResponse::Segment(self.segments.find_cached_range(name, range))).boxed_local()

@@ -37,6 +37,7 @@ mod seed_runner;
 mod seeds;
 mod segment_model;
 mod segments;
+mod shared_cache;
 mod slow_leaders;
 mod slow_nodes;
 mod slow_takeovers;
