@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use slotdb_checkpoint::Retention;
+use slotdb_checkpoint::{JobConfig, Retention};
+use slotdb_lsm::compaction::TreeConfig;
 
 #[derive(Clone, Debug)]
 pub struct StorageConfig {
@@ -16,9 +17,21 @@ pub struct StorageConfig {
     pub disk_cache_bytes: u64,
     /// How much history stays readable, unless the database has its own setting.
     pub history_retention: Duration,
+    /// For tests: the size of a flush and of a table, so that little data gives jobs to other nodes.
+    pub job_bytes: Option<u32>,
 }
 
 impl StorageConfig {
+    pub(crate) fn get_job_config(&self) -> JobConfig {
+        self.job_bytes
+            .map_or_else(JobConfig::default, |bytes| JobConfig { flush_bytes: bytes as usize, max_sent_percent: 100 })
+    }
+
+    pub(crate) fn get_tree_config(&self) -> TreeConfig {
+        let default = TreeConfig::default();
+        self.job_bytes.map_or(default, |bytes| TreeConfig { table_bytes: bytes.into(), merge_width: 2, ..default })
+    }
+
     /// The limit on cached segments, in addition to `cache_bytes`.
     pub(crate) fn get_segment_cache_bytes(&self) -> u64 {
         self.cache_bytes.min(1 << 30) / 2
@@ -32,6 +45,7 @@ impl Default for StorageConfig {
             cache_directory: None,
             disk_cache_bytes: 8 << 30,
             history_retention: Duration::from_millis(Retention::default().default_ms),
+            job_bytes: None,
         }
     }
 }

@@ -15,14 +15,21 @@ pub struct JobService {
     client: ObjectClient,
     cache: Arc<TableCache>,
     segment_reader: Arc<dyn SegmentReader>,
+    tree_config: TreeConfig,
     worker: Mutex<Option<JobWorker>>,
     network: OnceLock<Arc<dyn JobNetwork>>,
     pub counters: Arc<JobCounters>,
 }
 
 impl JobService {
-    pub(crate) fn new(client: ObjectClient, cache: Arc<TableCache>, segment_reader: Arc<dyn SegmentReader>) -> Self {
+    pub(crate) fn new(
+        client: ObjectClient,
+        cache: Arc<TableCache>,
+        segment_reader: Arc<dyn SegmentReader>,
+        tree_config: TreeConfig,
+    ) -> Self {
         Self {
+            tree_config,
             client,
             cache,
             segment_reader,
@@ -54,7 +61,7 @@ impl JobService {
         if let Some(worker) = &*worker {
             return Ok(worker.clone());
         }
-        let (engine, store) = (start_engine(self.cache.clone(), TreeConfig::default())?, Arc::new(self.client.clone()));
+        let (engine, store) = (start_engine(self.cache.clone(), self.tree_config)?, Arc::new(self.client.clone()));
         Ok(worker
             .insert(create_worker(
                 &engine,

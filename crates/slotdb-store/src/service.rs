@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use slotdb_checkpoint::{
-    CheckpointRecord, Checkpointer, CollectionProgress, LayerMailbox, Publication, PurgeStage, Retention,
+    CheckpointRecord, Checkpointer, CollectionProgress, JobConfig, LayerMailbox, Publication, PurgeStage, Retention,
     SegmentFetcher, StorageError, read_floor, read_newest,
 };
 use slotdb_format::ids::Position;
@@ -61,6 +61,7 @@ struct Shared {
     cache: Arc<TableCache>,
     history: History<ObjectClient>,
     jobs: Arc<JobService>,
+    job_config: JobConfig,
     retention: Retention,
     newest: watch::Sender<Arc<CheckpointRecord>>,
     poll_requested: Notify,
@@ -96,7 +97,8 @@ impl CheckpointService {
         let shared = Arc::new(Shared {
             history: History::new(client.clone(), cache.clone(), DEFAULT_STEP_BYTES)
                 .with_segment_fetcher(segment_fetcher.clone()),
-            jobs: Arc::new(JobService::new(client.clone(), cache.clone(), segment_fetcher)),
+            jobs: Arc::new(JobService::new(client.clone(), cache.clone(), segment_fetcher, config.get_tree_config())),
+            job_config: config.get_job_config(),
             client,
             cache,
             retention: Retention { default_ms, ..Retention::default() },
@@ -335,6 +337,7 @@ async fn write_checkpoints(
 ) -> Result<(), StorageError> {
     let mut newest = shared.newest.subscribe();
     let mut checkpointer = Checkpointer::new(shared.jobs.get_worker()?, shared.jobs.get_network(), shared.retention);
+    checkpointer.set_job_config(shared.job_config);
     checkpointer.set_mailbox(shared.mailbox.clone());
     let (mut own_number, mut unarchived) = (newest.borrow().number, newest.borrow().history.unarchived);
     loop {

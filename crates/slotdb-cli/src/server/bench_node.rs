@@ -30,6 +30,9 @@ pub struct BenchNodeArgs {
     /// Which values go into segments. `auto` selects the large ones of a heavy load.
     #[arg(long, value_name = "VALUES")]
     segments: Option<SegmentValues>,
+    /// The size of a flush and of a table, so that little data gives jobs to other nodes.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(64..))]
+    job_bytes: Option<u32>,
     /// Add this to the wall clock.
     #[arg(long, default_value_t = 0, allow_negative_numbers = true)]
     clock_offset_ms: i64,
@@ -53,6 +56,7 @@ pub fn run_bench_node(args: BenchNodeArgs) -> anyhow::Result<()> {
         override_setting(&mut options.tuning.max_pending_intents, args.max_pending_intents);
         override_setting(&mut options.tuning.layer_age, args.layer_age_ms);
         override_setting(&mut options.storage.history_retention, args.history_retention_ms);
+        options.storage.job_bytes = args.job_bytes;
         let segment_policy = args.segments.map(|values| match values {
             SegmentValues::All => Some(SegmentPolicy::EVERY_VALUE),
             SegmentValues::Auto => Some(SegmentPolicy::default()),
