@@ -14,7 +14,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use slotdb_lsm::table::{ReadPriority, TableError, TableName, TableStore};
@@ -32,6 +32,8 @@ const HEADER_BYTES: usize = 20;
 /// A multiple of the file system's block size.
 const ENTRY_BYTES: usize = 4096;
 const PAGE_BYTES: u64 = (ENTRY_BYTES - HEADER_BYTES) as u64;
+/// The buffer of one system call stays in the processor's cache.
+const MAX_TRANSFER_PAGES: u64 = 64;
 /// Further writes are skipped, so a slow disk holds a bounded amount of memory.
 const MAX_PENDING_WRITE_BYTES: usize = 64 << 20;
 
@@ -160,17 +162,20 @@ impl TableStore for UnopenedCache {
 impl PageFile {
     /// `None` unless every page is cached. Only the last may be short.
     fn read_pages(&self, name: TableName, page_indexes: Range<u64>) -> Option<Bytes> {
-        let (mut bytes, mut entry) = (Vec::new(), [0; ENTRY_BYTES]);
-        for page_index in page_indexes.clone() {
-            let (offset, seed) = self.locate_entry(name, page_index);
-            self.file.read_exact_at(&mut entry, offset).ok()?;
-            let (mut header, page) = entry.split_at(HEADER_BYTES);
-            let (checksum, page) = (header.get_u128_le(), page.get(..header.get_u32_le() as usize)?);
-            let is_complete = page.len() as u64 == PAGE_BYTES || page_index + 1 == page_indexes.end;
-            if !is_complete || xxh3_128_with_seed(page, seed) != checksum {
-                return None;
+        let mut bytes = Vec::new();
+        for (offset, adjacent_pages) in self.group_pages(name, page_indexes.clone()) {
+            let mut entries = vec![0; adjacent_pages.clone().count() * ENTRY_BYTES];
+            self.file.read_exact_at(&mut entries, offset).ok()?;
+            bytes.reserve(entries.len());
+            for (page_index, entry) in adjacent_pages.zip(entries.chunks(ENTRY_BYTES)) {
+                let (mut header, page) = entry.split_at(HEADER_BYTES);
+                let (checksum, page) = (header.get_u128_le(), page.get(..header.get_u32_le() as usize)?);
+                let is_complete = page.len() as u64 == PAGE_BYTES || page_index + 1 == page_indexes.end;
+                if !is_complete || xxh3_128_with_seed(page, self.locate_entry(name, page_index).1) != checksum {
+                    return None;
+                }
+                bytes.extend_from_slice(page);
             }
-            bytes.extend_from_slice(page);
         }
         Some(bytes.into())
     }
@@ -183,17 +188,35 @@ impl PageFile {
             if read_generation != Some(*generation) {
                 return;
             }
-            let mut pages = (first_index..).zip(bytes.chunks(PAGE_BYTES as usize));
-            if let Err(error) = pages.try_for_each(|(page_index, page)| self.write_page(name, page_index, page)) {
+            if let Err(error) = self.write_pages(name, first_index, &bytes) {
                 tracing::debug!(%error, "cannot write to the disk cache");
             }
         });
     }
 
-    fn write_page(&self, name: TableName, page_index: u64, page: &[u8]) -> io::Result<()> {
-        let (offset, seed) = self.locate_entry(name, page_index);
-        let checksum = xxh3_128_with_seed(page, seed).to_le_bytes();
-        self.file.write_all_at(&[&checksum[..], &(page.len() as u32).to_le_bytes(), page].concat(), offset)
+    fn write_pages(&self, name: TableName, first_index: u64, bytes: &[u8]) -> io::Result<()> {
+        let (mut pages, mut entries) = (bytes.chunks(PAGE_BYTES as usize), Vec::new());
+        for (offset, adjacent_pages) in self.group_pages(name, first_index..first_index + pages.len() as u64) {
+            entries.clear();
+            for (page_index, page) in adjacent_pages.zip(&mut pages) {
+                entries.put_u128_le(xxh3_128_with_seed(page, self.locate_entry(name, page_index).1));
+                entries.put_u32_le(page.len() as u32);
+                entries.put_slice(page);
+            }
+            self.file.write_all_at(&entries, offset)?;
+        }
+        Ok(())
+    }
+
+    /// Divides `page_indexes` into ranges that one system call transfers, each with its offset in the file.
+    fn group_pages(&self, name: TableName, mut page_indexes: Range<u64>) -> impl Iterator<Item = (u64, Range<u64>)> {
+        std::iter::from_fn(move || {
+            let (start, (offset, seed)) = (page_indexes.start, self.locate_entry(name, page_indexes.start));
+            // The file or the seeds may wrap around.
+            let max_count = (self.entry_count - offset / ENTRY_BYTES as u64).min((u64::MAX - seed).saturating_add(1));
+            page_indexes.start = page_indexes.end.min(start + max_count.min(MAX_TRANSFER_PAGES));
+            (start < page_indexes.end).then_some((offset, start..page_indexes.start))
+        })
     }
 
     /// The entry's offset and checksum seed. The pages of one table are adjacent.
