@@ -68,7 +68,7 @@ CASES: dict[str, tuple[str, str]] = {
     "watches": (f"{NATIONAL} --watch-count 80000 --http-watch-count 20000", f"{NATIONAL_FIELDS} http_watch"),
     "uncached-reads": (
         "--nodes 6 --order-bytes 2400 --rate 1000 --stored-rows 900000 --scraper-rate 5000"
-        " -- --cache-mib 128 --disk-cache-mib 128",
+        " -- --cache-mib 512 --disk-cache-mib 1",
         "scraper bucket",
     ),
     "scrapers": (f"{NATIONAL} --scale 0.1 --stored-rows 10000000 --scraper-rate 11000", f"{NATIONAL_FIELDS} scraper"),
