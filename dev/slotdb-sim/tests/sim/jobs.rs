@@ -43,8 +43,10 @@ fn run_with_faults(seed: u64, faults: &[NodeFault]) -> CheckResult<RunReport> {
 
 fn assert_jobs_are_repeated(faults: &[NodeFault]) {
     let run_seed = |seed| run_with_faults(seed, faults).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
-    let repeated_count: u64 = (0..5).map(|seed| run_seed(seed).statistics.repeated_job_count).sum();
-    assert!(repeated_count > 0, "{faults:?} have hit no job");
+    let count_repeats = |seed| run_seed(seed).statistics.repeated_job_count;
+    // Jobs are short, so five seeds may hit none.
+    let has_repeat = (0..5).map(count_repeats).sum::<u64>() > 0 || (5..30).any(|seed| count_repeats(seed) > 0);
+    assert!(has_repeat, "{faults:?} have hit no job");
 }
 
 #[test]
