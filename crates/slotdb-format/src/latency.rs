@@ -73,6 +73,11 @@ impl LatencyEstimator {
         Duration::from_micros(self.high_us.into())
     }
 
+    /// The shortest of the newest half of the samples, or zero while there are fewer.
+    pub fn get_recent_shortest(&self) -> Duration {
+        Duration::from_micros(self.samples_us.into_iter().take(SAMPLE_CAPACITY / 2).min().unwrap_or(0).into())
+    }
+
     /// The longest of the samples, or the timer's resolution if there is none.
     pub fn get_longest(&self) -> Duration {
         Duration::from_micros(self.samples_us.into_iter().max().unwrap_or(0).into()).max(TIMER_RESOLUTION)

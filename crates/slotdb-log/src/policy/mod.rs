@@ -89,7 +89,7 @@ const STRETCH_ELASTICITY: f64 = 0.1;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Pacer {
     pub policy: SlotPolicy,
-    /// Whether packets queue on the network link that the PUTs use.
+    /// Whether the followers lag as they would if packets queued on the network link that the PUTs use.
     pub is_link_queueing: bool,
     load: LoadEstimator,
     puts: PutLatency,
@@ -269,7 +269,10 @@ impl Pacer {
     }
 
     pub fn record_put_end(&mut self, byte_count: usize) {
-        self.budget.record_put_end(byte_count, self.is_link_queueing, self.policy.get_max_bytes_in(self.puts.baseline));
+        // Followers also lag while they apply a burst of commits. Fewer repeats would only make those bursts longer.
+        let is_saturated =
+            self.is_link_queueing && (self.budget.is_near_capacity() || !self.puts.excludes_queue(MAX_LINK_DELAY / 2));
+        self.budget.record_put_end(byte_count, is_saturated, self.policy.get_max_bytes_in(self.puts.baseline));
     }
 
     pub fn record_put_success(&mut self, now: Instant, sent_at: Instant, byte_count: usize) {

@@ -26,6 +26,8 @@ pub(super) struct PutLatency {
     pub reordering: Duration,
     /// The typical latency without a queue.
     pub baseline: Duration,
+    /// The same for the shortest of the recent latencies, which varies far less.
+    shortest_baseline: Option<Duration>,
     slow_put_count: u64,
 }
 
@@ -35,6 +37,7 @@ impl PutLatency {
             latency: LatencyEstimator::new(initial_latency),
             reordering: initial_latency / INITIAL_REORDERING_DIVISOR,
             baseline: initial_latency,
+            shortest_baseline: None,
             slow_put_count: 0,
         }
     }
@@ -45,13 +48,17 @@ impl PutLatency {
     pub fn record_put(&mut self, latency: Duration, unqueued_time: Duration) -> bool {
         let is_first = !self.latency.has_samples();
         self.latency.record_sample(latency);
-        let typical = self.latency.get_typical();
-        self.baseline = match self.baseline.checked_sub(typical) {
-            // The first PUT to land is the fastest of several.
-            _ if is_first => self.latency.get_high(),
-            Some(excess) => self.baseline - excess / BASELINE_FALL_DIVISOR,
-            None => typical.min(self.baseline + unqueued_time / BASELINE_RISE_DIVISOR),
+        let follow_latency = |baseline: Duration, latency: Duration| match baseline.checked_sub(latency) {
+            Some(excess) => baseline - excess / BASELINE_FALL_DIVISOR,
+            None => latency.min(baseline + unqueued_time / BASELINE_RISE_DIVISOR),
         };
+        // The first PUT to land is the fastest of several.
+        self.baseline =
+            if is_first { self.latency.get_high() } else { follow_latency(self.baseline, self.latency.get_typical()) };
+        let shortest = self.latency.get_recent_shortest();
+        if !shortest.is_zero() {
+            self.shortest_baseline = Some(follow_latency(self.shortest_baseline.unwrap_or(shortest), shortest));
+        }
         let is_slow = latency > self.baseline + self.baseline / SLOW_MARGIN_DIVISOR;
         self.slow_put_count = if is_slow { self.slow_put_count + 1 } else { 0 };
         is_slow && self.slow_put_count.is_multiple_of(CONGESTED_PUT_COUNT)
@@ -60,6 +67,11 @@ impl PutLatency {
     /// Whether a run of slow PUTs continues.
     pub fn is_delayed(&self) -> bool {
         self.slow_put_count >= CONGESTED_PUT_COUNT
+    }
+
+    /// Whether some recent PUT has passed no queue of `delay`.
+    pub fn excludes_queue(&self, delay: Duration) -> bool {
+        self.shortest_baseline.is_some_and(|baseline| self.latency.get_recent_shortest() < baseline + delay)
     }
 
     pub fn record_reordering(&mut self, lead_time: Duration) {

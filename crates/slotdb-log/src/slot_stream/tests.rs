@@ -147,6 +147,22 @@ fn short_link_delay_counts_only_until_the_byte_limit_has_doubled_after_a_long_on
 }
 
 #[test]
+fn lag_of_the_followers_costs_repeats_only_if_the_puts_are_delayed_too() {
+    for (latency_ms, expected_count) in [(50, 2), (70, 0)] {
+        let (mut pacer, mut now) = (Pacer::new(SlotPolicy::default()), Instant(1_000_000));
+        pacer.record_put_start(1_000_000);
+        for (delay_ms, latency_ms) in [[(0, 50); 500], [(30, latency_ms); 500]].concat() {
+            now = now + Duration::from_millis(1);
+            pacer.set_link_delay(Duration::from_millis(delay_ms));
+            pacer.record_put_start(10_000);
+            pacer.record_put_end(10_000);
+            pacer.record_put_success(now, now - Duration::from_millis(latency_ms), 10_000);
+        }
+        assert_eq!(pacer.select_repeats(now, &[(now, 10_000); 2]).len(), expected_count, "at {latency_ms} ms");
+    }
+}
+
+#[test]
 fn request_rate_follows_a_store_that_throttles() {
     let report = run_with(|scenario| scenario.get_max_put_rate = |_| 100.0);
     assert_report!(report, report.put_rate < 125.0 && report.p99_ms < 100.0);
