@@ -131,7 +131,12 @@ impl SlotStream {
     }
 
     pub fn is_window_open(&self) -> bool {
-        self.next_slot <= self.get_window_end() && self.next_slot < self.get_complete_below() + MAX_RUN_AHEAD
+        self.is_in_window(self.next_slot)
+    }
+
+    /// Once it holds for `slot_number`, it holds until that slot starts.
+    fn is_in_window(&self, slot_number: SlotNumber) -> bool {
+        slot_number <= self.get_window_end() && slot_number < self.get_complete_below() + MAX_RUN_AHEAD
     }
 
     fn get_window_end(&self) -> SlotNumber {
@@ -141,6 +146,11 @@ impl SlotStream {
     /// When the next slot may start; `Instant::NEVER` until another slot lands. `is_idle` says that no batch is in flight.
     pub fn get_next_slot_time(&self, is_idle: bool) -> Instant {
         if self.is_window_open() { self.pacer.get_next_slot_time(is_idle) } else { Instant::NEVER }
+    }
+
+    /// The same for the slot after the next, under a high load.
+    pub fn get_second_slot_time(&self) -> Instant {
+        if self.is_in_window(self.next_slot.next()) { self.pacer.get_second_slot_time() } else { Instant::NEVER }
     }
 
     /// Whether a slot that is due should start without new writes, to repeat the last ones.

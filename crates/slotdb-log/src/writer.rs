@@ -205,6 +205,11 @@ impl LogWriter {
         }
     }
 
+    /// When a second batch may be requested while the first is being closed; `Instant::NEVER` unless the load is high.
+    pub fn get_second_slot_time(&self) -> Instant {
+        if self.is_active() && self.zonal.is_none() { self.stream.get_second_slot_time() } else { Instant::NEVER }
+    }
+
     /// Whether a slot that is due should start without new writes, to repeat the last ones.
     pub fn needs_repeat_slot(&self, now: Instant) -> bool {
         !self.get_commit_tracker().is_idle() && self.get_commit_stream().needs_repeat_slot(now)

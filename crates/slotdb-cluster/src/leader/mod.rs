@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::SlotNumber;
-use slotdb_format::log::{CompressedEntries, LogCursor};
+use slotdb_format::log::LogCursor;
 use slotdb_format::store::{PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::lease::{IDLE_RENEWAL_INTERVAL, Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::{Instant, Now, Timestamp};
@@ -35,7 +35,7 @@ use self::followers::{Followers, WriterProgress};
 use self::isolation::Isolation;
 use self::member_list::MemberList;
 use self::resume_record::ResumeRecord;
-use self::scheduler_link::SchedulerLink;
+use self::scheduler_link::{ClosedBatch, SchedulerLink};
 use super::clock::LogClock;
 use super::follower::TakeoverPlan;
 use super::replica::Replica;
@@ -326,7 +326,12 @@ impl Leader {
     ) {
         match report {
             _ if operation_id != self.scheduler.operation_id => {}
-            Report::Batch { closed_at, time, entries } => self.start_slot(now, closed_at, time, entries),
+            Report::Batch { number, closed_at, time, entries } => {
+                self.scheduler.record_batch(number, ClosedBatch { closed_at, time, entries });
+                while let Some(batch) = self.scheduler.poll_batch() {
+                    self.start_slot(now, batch);
+                }
+            }
             Report::Progress { released_bytes, backlog, objects, created, position } => {
                 self.scheduler.record_progress(released_bytes, backlog);
                 let sample = LoadSample {
@@ -343,8 +348,7 @@ impl Leader {
         }
     }
 
-    fn start_slot(&mut self, now: Instant, closed_at: Instant, time: Timestamp, entries: CompressedEntries) {
-        self.scheduler.record_batch();
+    fn start_slot(&mut self, now: Instant, ClosedBatch { closed_at, time, entries }: ClosedBatch) {
         let writer = self.epoch.log.get_writer_mut().expect("the scheduler closes a batch only on request");
         writer.set_link_delay(self.followers.get_link_delay(now));
         // The writer needs only a lower bound of the time at which a slot is created.
@@ -493,11 +497,16 @@ impl Leader {
             awaited_time = self.barriers.take_awaited_time().max(due_at.unwrap_or_default());
             let uncommitted_bytes =
                 writer.iter_uncommitted().map(|batch| batch.encoded.header.uncompressed_bytes as usize);
-            if !self.scheduler.is_batch_requested()
-                && effects.poll_deadline(now, writer.get_next_slot_time())
-                && uncommitted_bytes.sum::<usize>() < MAX_UNCOMMITTED_BYTES
-            {
-                if writer.needs_repeat_slot(now) {
+            // Under load, the round trip to the scheduler takes longer than the interval between two slots. A leader
+            // with zonal buckets may replace its writer, whose window might then not hold two batches.
+            let requested_count = self.scheduler.get_requested_batch_count();
+            let slot_time = match requested_count {
+                0 => writer.get_next_slot_time(),
+                1 if self.config.tuning.zonal_policy.is_none() => writer.get_second_slot_time(),
+                _ => Instant::NEVER,
+            };
+            if effects.poll_deadline(now, slot_time) && uncommitted_bytes.sum::<usize>() < MAX_UNCOMMITTED_BYTES {
+                if requested_count == 0 && writer.needs_repeat_slot(now) {
                     self.scheduler.append_tick();
                 }
                 self.scheduler.request_batch();

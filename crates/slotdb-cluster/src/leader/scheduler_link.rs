@@ -1,12 +1,12 @@
 //! The leader's end of the messages to and from its scheduler, which runs on another thread.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::Position;
-use slotdb_format::log::Batch;
+use slotdb_format::log::{Batch, CompressedEntries};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::SubmissionGroup;
@@ -21,6 +21,13 @@ use crate::{OperationId, Output};
 /// Bounds each part of [`QueuedBytes`]. Credit keeps it far lower. A submission that does not fit stays
 /// in the inbox, or at its node until `resend_token` changes.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
+
+/// The fields of a [`slotdb_txn::scheduler::Report::Batch`].
+pub(super) struct ClosedBatch {
+    pub closed_at: Instant,
+    pub time: Timestamp,
+    pub entries: CompressedEntries,
+}
 
 pub(super) struct SchedulerLink {
     pub operation_id: OperationId,
@@ -41,7 +48,10 @@ pub(super) struct SchedulerLink {
     sent_at: Instant,
     is_congested: bool,
     is_memory_low: bool,
-    is_batch_requested: bool,
+    /// The batches that [`Self::poll_batch`] has yet to return, and the number of the first.
+    requested_batch_count: usize,
+    next_batch_number: u64,
+    closed_batches: BTreeMap<u64, ClosedBatch>,
 }
 
 impl SchedulerLink {
@@ -61,7 +71,9 @@ impl SchedulerLink {
             sent_at: Instant(0),
             is_congested: false,
             is_memory_low: false,
-            is_batch_requested: false,
+            requested_batch_count: 0,
+            next_batch_number: 0,
+            closed_batches: BTreeMap::new(),
         }
     }
 
@@ -138,17 +150,29 @@ impl SchedulerLink {
         self.sent_state.is_some()
     }
 
-    pub fn is_batch_requested(&self) -> bool {
-        self.is_batch_requested
+    pub fn get_requested_batch_count(&self) -> usize {
+        self.requested_batch_count
     }
 
     pub fn request_batch(&mut self) {
-        self.is_batch_requested = true;
-        self.commands.push(Command::CloseBatch);
+        self.requested_batch_count += 1;
+        self.commands.push(if self.requested_batch_count == 1 {
+            Command::CloseBatch
+        } else {
+            Command::CloseFurtherBatch
+        });
     }
 
-    pub fn record_batch(&mut self) {
-        (self.is_batch_requested, self.is_tick_requested) = (false, false);
+    pub fn record_batch(&mut self, number: u64, batch: ClosedBatch) {
+        self.closed_batches.insert(number, batch);
+    }
+
+    /// The recorded batches in log order.
+    pub fn poll_batch(&mut self) -> Option<ClosedBatch> {
+        let batch = self.closed_batches.remove(&self.next_batch_number)?;
+        self.next_batch_number += 1;
+        (self.requested_batch_count, self.is_tick_requested) = (self.requested_batch_count.saturating_sub(1), false);
+        Some(batch)
     }
 
     pub fn record_commit(&mut self, position: Position) {
@@ -246,6 +270,18 @@ mod tests {
             link.get_queueing_delay(Instant(10_000)).as_millis()
         });
         assert_eq!(delays_ms, [9, 7, 0]);
+    }
+
+    #[test]
+    fn batch_whose_report_is_early_waits_for_the_previous_one() {
+        let mut link = start_link();
+        (0..2).for_each(|_| link.request_batch());
+        let times = [1, 0].map(|number| {
+            let entries = vec![slotdb_format::log::Entry { origin: None, effects: Vec::new() }].into();
+            link.record_batch(number, ClosedBatch { closed_at: Instant(0), time: Timestamp(number), entries });
+            Vec::from_iter(std::iter::from_fn(|| link.poll_batch()).map(|batch| batch.time.0))
+        });
+        assert_eq!((times, link.get_requested_batch_count()), ([vec![], vec![0, 1]], 0));
     }
 
     #[test]

@@ -29,9 +29,9 @@ fn start_fold_before_epoch_change() -> Script {
     assert!(has_checked_buckets);
     script.run_for(40);
     let now = script.get_now();
-    for _ in 0..2 {
+    for number in 0..2 {
         let entries = create_ticks(1).into();
-        script.send_report(Report::Batch { closed_at: now.instant, time: now.wall_clock, entries });
+        script.send_report(Report::Batch { number, closed_at: now.instant, time: now.wall_clock, entries });
     }
     let (released_bytes, objects) = (QueuedBytes::default(), vec![INBOX_NAME]);
     script.send_report(Report::Progress {

@@ -82,6 +82,10 @@ impl RepeatBudget {
         self.limit_bytes = self.limit_bytes.min(halved_bytes.max(floor_bytes));
     }
 
+    pub fn get_request_interval(&self) -> Duration {
+        self.request_interval
+    }
+
     /// When the next slot or retry may start.
     pub fn get_next_request_time(&self) -> Instant {
         self.next_request_at

@@ -62,11 +62,14 @@ pub enum Command {
     AppendTick,
     /// A slot is free. Answered by [`Report::Batch`] as soon as the open batch has an entry.
     CloseBatch,
+    /// As `CloseBatch`, for the batch after those that are requested already.
+    CloseFurtherBatch,
 }
 
 pub enum Report {
-    /// The batch with log time `time` that began to close at `closed_at`.
-    Batch { closed_at: Instant, time: Timestamp, entries: CompressedEntries },
+    /// The batch with log time `time` that began to close at `closed_at`. A scheduler numbers its batches from 0, and
+    /// the report of one may pass that of the previous one.
+    Batch { number: u64, closed_at: Instant, time: Timestamp, entries: CompressedEntries },
     /// Every intent of each of `objects` is applied once `position` has committed. One is sent for each closed batch.
     Progress {
         released_bytes: QueuedBytes,

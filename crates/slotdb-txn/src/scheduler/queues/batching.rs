@@ -36,7 +36,7 @@ impl Queues {
 
     /// Whether a slot waits for the open batch, and that has an entry.
     pub(super) fn is_batch_awaited(&self, sequencer: &Sequencer) -> bool {
-        self.is_batch_requested && sequencer.get_open_bytes() > 0
+        self.requested_batch_count > self.closed_batch_count && sequencer.get_open_bytes() > 0
     }
 
     pub(super) fn is_batch_due(&self, sequencer: &Sequencer) -> bool {
@@ -69,7 +69,8 @@ impl Queues {
     }
 
     pub(super) fn close_batch(&mut self, now: Instant, sequencer: &mut Sequencer) {
-        self.is_batch_requested = false;
+        let number = self.closed_batch_count;
+        self.closed_batch_count += 1;
         self.progress.is_report_requested = true;
         self.log_share.record_closed_batch(now, sequencer.get_last_position());
         self.background.record_closed_batch(now, sequencer, self.log_share.is_congested);
@@ -77,7 +78,7 @@ impl Queues {
         let (time, ranges) = sequencer.close_batch().expect("a due batch has an entry");
         // The interval to the next slot counts from `closed_at`, so the wait for the stages does not lengthen it.
         let closed_at = self.batch_awaited_at.take().unwrap_or(now);
-        let compress = move || Report::Batch { closed_at, time, entries: ranges.join_entries().into() };
+        let compress = move || Report::Batch { number, closed_at, time, entries: ranges.join_entries().into() };
         self.outputs.push_back(match is_offloaded {
             true => SchedulerOutput::Compute(Job::new(move || JobResult::Report(compress()))),
             false => SchedulerOutput::Report(compress()),

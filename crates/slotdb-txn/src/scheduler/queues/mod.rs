@@ -51,8 +51,9 @@ pub(super) struct Queues {
     direct_order: DirectOrder,
     background: BackgroundShare,
     progress: ProgressTracker,
-    /// The open batch closes as soon as it has an entry.
-    is_batch_requested: bool,
+    /// While more are requested than closed, the open batch closes as soon as it has an entry.
+    requested_batch_count: u64,
+    closed_batch_count: u64,
     /// Since when the requested batch has waited for its stages.
     batch_awaited_at: Option<Instant>,
     leader_time: Timestamp,
@@ -82,7 +83,8 @@ impl Queues {
             direct_order: DirectOrder::default(),
             background: BackgroundShare::default(),
             progress: ProgressTracker::default(),
-            is_batch_requested: false,
+            requested_batch_count: 0,
+            closed_batch_count: 0,
             batch_awaited_at: None,
             leader_time: Timestamp(0),
             leader_clock: None,
@@ -138,7 +140,8 @@ impl Queues {
             (Command::RaiseClusterVersion(version), sequencer) => {
                 sequencer.as_mut().expect("the command follows Start").raise_cluster_version(version, self.get_time())
             }
-            (Command::CloseBatch, _) => self.is_batch_requested = true,
+            (Command::CloseBatch, _) => self.requested_batch_count = self.closed_batch_count + 1,
+            (Command::CloseFurtherBatch, _) => self.requested_batch_count += 1,
             (Command::AdvanceState(_) | Command::AppendTick, _) => {}
         }
     }
