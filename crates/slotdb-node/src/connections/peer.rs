@@ -223,7 +223,9 @@ async fn receive_messages(
             };
         let permit = quota.clone().acquire_many_owned(size_bytes.min(RECEIVE_QUOTA_BYTES) as u32).await;
         let quota = permit.expect("the semaphore is never closed");
-        context.inputs.push_peer_event(Event::PeerMessage { link, message, quota });
+        // Only a later message or a takeover uses an announced batch. The quota holds many that are this small.
+        let needs_wake = !matches!(message, PeerMessage::Uncommitted { .. }) || size_bytes > RECEIVE_QUOTA_BYTES / 128;
+        context.inputs.push_peer_message(Event::PeerMessage { link, message, quota }, needs_wake);
     }
 }
 

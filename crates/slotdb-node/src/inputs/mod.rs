@@ -75,19 +75,21 @@ struct QueueState {
 
 impl InputQueue {
     pub fn push_completion(&self, event: Event) {
-        self.push_event(event, |queues| &mut queues.completions);
+        self.push_event(event, |queues| &mut queues.completions, true);
     }
 
     /// For a completion that can wait for the next input or deadline.
     pub fn push_without_wake(&self, event: Event) {
-        let mut state = self.state.lock();
-        if !state.is_closed {
-            state.queues.completions.push_back((event, 0));
-        }
+        self.push_event(event, |queues| &mut queues.completions, false);
     }
 
     pub fn push_peer_event(&self, event: Event) {
-        self.push_event(event, |queues| &mut queues.peers);
+        self.push_peer_message(event, true);
+    }
+
+    /// Without `needs_wake`, it waits for the next input or deadline.
+    pub fn push_peer_message(&self, event: Event, needs_wake: bool) {
+        self.push_event(event, |queues| &mut queues.peers, needs_wake);
     }
 
     /// A closed queue drops `events`. The connection then closes, and its client resends them.
@@ -142,12 +144,19 @@ impl InputQueue {
         drop(queues);
     }
 
-    fn push_event(&self, event: Event, select_queue: fn(&mut EventQueues) -> &mut VecDeque<SizedEvent>) {
+    fn push_event(
+        &self,
+        event: Event,
+        select_queue: fn(&mut EventQueues) -> &mut VecDeque<SizedEvent>,
+        needs_wake: bool,
+    ) {
         let mut state = self.state.lock();
         if !state.is_closed {
             select_queue(&mut state.queues).push_back((event, 0));
             drop(state);
-            self.has_input.notify_one();
+            if needs_wake {
+                self.has_input.notify_one();
+            }
         }
     }
 }
