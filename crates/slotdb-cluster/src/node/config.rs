@@ -72,7 +72,11 @@ impl NodeTuning {
     /// A batch gets older than its slot's longest wait only while the log is stalled.
     pub(crate) fn get_scheduler_limits(&self) -> SchedulerLimits {
         let max_batch_age = self.slot_policy.max_slot_wait.max(self.slot_policy.slot_interval) * 2;
-        SchedulerLimits { max_batch_age, ..self.scheduler_limits }
+        SchedulerLimits {
+            max_batch_age,
+            min_admitted_value_bytes: self.get_min_separated_bytes(),
+            ..self.scheduler_limits
+        }
     }
 
     /// Whether the slot policy lets this node, as the leader, commit a confirmed insert within `max_fold_delay`.

@@ -20,6 +20,9 @@ pub struct SchedulerLimits {
     pub max_load_bytes: usize,
     /// The log rate that the paced classes keep however much they delay commits.
     pub min_log_bytes_per_second: usize,
+    /// The nodes limit the rate of the values of at least this size that they forward inline in urgent writes, so those
+    /// are not paced again. The leader sets it from its segment policy.
+    pub min_admitted_value_bytes: usize,
     /// The memory of the forwarded submissions that wait.
     pub max_backlog_bytes: usize,
     /// A batch has the log time of its first entry, so a later entry's TTL is shorter by the batch's age.
@@ -38,6 +41,7 @@ impl Default for SchedulerLimits {
             load_bytes_per_key: 32 << 10,
             max_load_bytes: 256 << 20,
             min_log_bytes_per_second: 8_000_000,
+            min_admitted_value_bytes: usize::MAX,
             max_backlog_bytes: 512 << 20,
             max_batch_age: Duration::MAX,
         }

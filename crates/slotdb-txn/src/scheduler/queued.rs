@@ -31,6 +31,8 @@ pub(super) struct QueuedSubmission {
     pub known_cost: usize,
     /// The same without the checks, raised only when an attempt would log more.
     pub write_cost: usize,
+    /// The part of `write_cost` that its node has paced; see [`SchedulerLimits::min_admitted_value_bytes`].
+    pub admitted_bytes: usize,
     /// What its attempts, loads and evaluations on workers have used.
     pub measured_cost: usize,
     /// `known_cost`, or more if earlier submissions of its kind have cost more. It decides `class`.
@@ -76,6 +78,7 @@ impl QueuedSubmission {
             deadline: received_at.map_or(Instant::NEVER, |received_at| encoded.get_deadline(received_at)),
             known_cost,
             write_cost,
+            admitted_bytes: 0,
             measured_cost: 0,
             expected_cost: known_cost,
             class: CostClass::BASE,
@@ -109,7 +112,7 @@ impl QueuedSubmission {
         self.expected_cost = history.estimate_cost(self.get_kind_hash(limits), self.known_cost);
         self.class.level = find_level(self.expected_cost, limits.base_class_cost);
         self.class.is_exclusive = self.known_cost > limits.max_inline_json_bytes.max(limits.base_class_cost);
-        self.class.is_paced = self.class.is_exclusive || self.write_cost > limits.base_class_cost;
+        self.class.is_paced = self.class.is_exclusive || self.write_cost > limits.base_class_cost + self.admitted_bytes;
         self.class.is_urgent =
             self.class.is_paced && !self.class.is_exclusive && self.submission.intent.operation.is_urgent();
     }

@@ -584,6 +584,20 @@ fn confirmation_passes_the_bulk_rows_of_its_own_writer() {
     }
 }
 
+#[test]
+fn values_that_a_node_has_admitted_in_urgent_writes_are_not_paced_again() {
+    for (min_admitted_value_bytes, ttl_ms, is_paced) in
+        [(256, Some(1000), false), (256, None, true), (usize::MAX, Some(1000), true)]
+    {
+        let limits = SchedulerLimits { min_admitted_value_bytes, ..Default::default() };
+        let mut scenario = Scenario::start_with_limits(TestDatabase::new(), limits);
+        let text = format!("\"{}\"", "x".repeat(10_000));
+        scenario.submit(None, [(2, 0, put_small_row(1000))]);
+        scenario.submit(None, (0..300).map(|key| (1, key as u64, write_rows([create_seat(key, &text, ttl_ms)]))));
+        assert_eq!(scenario.close_batch().len() < 301, is_paced, "{min_admitted_value_bytes} and {ttl_ms:?}");
+    }
+}
+
 /// `operation` is intent `sequence` of writer 1, with all values in a segment.
 fn separate_operation(database: &mut TestDatabase, sequence: u64, operation: Operation) -> EncodedSubmission {
     database.min_separated_bytes = Some(1);

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::model::Operation;
 use slotdb_format::time::Instant;
 
@@ -20,6 +21,14 @@ impl Queues {
     pub(super) fn start_submission(&mut self, mut queued: Box<QueuedSubmission>, sequencer: &mut Sequencer) -> usize {
         if self.backlog.merge_duplicate(&queued) {
             return KEY_COST;
+        }
+        let operation = &queued.submission.intent.operation;
+        if queued.write_cost > self.limits.base_class_cost
+            && queued.inbox_name.is_none()
+            && operation.is_urgent()
+            && sequencer.get_catalog().get_cluster_version() >= ClusterVersion::V5
+        {
+            queued.admitted_bytes = operation.get_separable_bytes(self.limits.min_admitted_value_bytes);
         }
         queued.update_class(&self.history, &self.limits);
         if self.backlog.has_earlier_attempt(&queued) {
@@ -147,7 +156,7 @@ impl Queues {
             None if queued.class.is_paced => {
                 EvaluationBudget::new(max_cost.min(max_inline_bytes), max_cost.min(max_inline_bytes), None)
             }
-            None => EvaluationBudget::new(max_cost.min(max_inline_bytes), base_cost, None),
+            None => EvaluationBudget::new(max_cost.min(max_inline_bytes), base_cost + queued.admitted_bytes, None),
         };
         let (open_bytes, effect_count) = (sequencer.get_open_bytes(), sequencer.get_open_effect_count());
         let time = self.get_next_batch_time(sequencer);
