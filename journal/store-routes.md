@@ -33,7 +33,7 @@ The replaced simulation tests keep their limits.
 
 Seed 1843 of the overlapping faults now passes, but the draws have moved and its cause, a tolerance of 2 s, is unchanged. So that test may still fail at its earlier rate.
 
-The two new properties pass on their default seeds, but not on all others. None of these seeds was traced.
+The two new properties pass on their default seeds, but not on all others. These seeds were [traced and fixed later](bugs/stalls-of-ten-seeds.md).
 
 | Property | Seeds | Failures |
 |---|---|---|

@@ -11,14 +11,9 @@
 
 
 These tests can fail: [`.ci/upgrade`](starved-upgrade-refuses-old-clients.md), [`.ci/stores`](azurite-accepts-no-connections.md) and the audits on a machine without free CPU time.
-The tests of the store routes [fail on a few other seeds](../store-routes.md). A failover stalls while no node can list the inbox.
+A failover stalls while no node can list the inbox.
 
 ## Seeds that fail at `b66bfe37`, not traced
 
 - `SnapshotRead`: 140021666.
-- `Progress`, with what the last 10 s show:
-  - 140007500, 140058857 and 140090800: writes are refused at the memory limit while a follower's PUTs fail.
-  - 140023346: the same, while a follower cannot reach the leader.
-  - 140054606, 140063405 and 140095591: a leader without a cache makes 90 to 190 GETs of tables a second, and answers almost nothing.
-  - 140002021: with 6 pending requests allowed, the aborts of a client's backlog starve its next write.
-  - 140045461: the leader hears no peer, and the third node has lost the store. 140094353: a zonal leader's regional PUTs of the log fail.
+- `Progress`: 140023346, in which [checkpoints wait for slow merges](stalls-of-ten-seeds.md).

@@ -145,7 +145,10 @@ impl ClassState {
     /// Takes `cost` repeats from the budget, if it has them.
     pub fn try_spend_budget(&mut self, now: Instant, cost: f64) -> bool {
         let (spent, updated_at) = self.spent_budget;
-        let spent = (spent - (now - updated_at).as_secs_f64()).max(0.0);
+        // By then every route has been tried, and the callers' own repeats go round them.
+        let is_silent = self.silence.get_duration(now) >= FAILURE_RETENTION;
+        let seconds_per_repeat = if is_silent { FAILURE_RETENTION.as_secs_f64() } else { 1.0 };
+        let spent = (spent - (now - updated_at).as_secs_f64() / seconds_per_repeat).max(0.0);
         let is_allowed = spent + cost.min(BUDGET_CAPACITY) <= BUDGET_CAPACITY;
         self.spent_budget = (if is_allowed { spent + cost } else { spent }, now);
         is_allowed

@@ -38,7 +38,7 @@ struct OpenRequest {
     /// Those that have given no sample.
     attempts: Vec<AttemptRecord>,
     use_counts: BTreeMap<Route, u32>,
-    has_failed: bool,
+    first_failed_route: Option<Route>,
     touched_at: Instant,
 }
 
@@ -91,6 +91,8 @@ impl RouteSelector {
                     let latency = state.latest_latency;
                     access.table_silence = access.table_silence.max(silence.saturating_sub(latency * 2));
                 }
+            } else if class.bucket_id.is_none() && class.method == Method::Put && state.silence.has_failure() {
+                access.write_silence = access.write_silence.max(state.silence.get_duration(now));
             }
         }
         access
@@ -108,7 +110,7 @@ impl RouteSelector {
         let late_age = class.get_typical().unwrap_or_default() * 3 / 2;
         let max_silence = class.get_hedge_delay() / 2;
         let is_repeat = self.requests.get(&request.key).is_some_and(|open| {
-            (open.has_failed && now - open.touched_at < FAILURE_RETENTION)
+            (open.first_failed_route.is_some() && now - open.touched_at < FAILURE_RETENTION)
                 || (open.attempts.iter())
                     .any(|attempt| self.running.contains_key(&attempt.id) && now - attempt.started_at >= late_age)
         });
@@ -177,13 +179,16 @@ impl RouteSelector {
             Some((Outcome::Answered, answered_at)) => self.record_answer(now, (request, attempt), answered_at),
             Some((outcome, _)) => {
                 let open = self.requests.entry(request.key).or_default();
-                (open.has_failed, open.touched_at) = (true, now);
+                open.touched_at = now;
                 open.use_counts.entry(attempt.route.clone()).or_insert(1);
-                // A rejection counts as lost only if another route then stores the object.
-                if outcome != Outcome::Rejected {
+                // A rejection counts as lost only if another route then stores the object. So does the failure of a
+                // request that has failed on another route: the route that gets the repeats would seem the worse one.
+                let first_route = open.first_failed_route.get_or_insert_with(|| attempt.route.clone());
+                if outcome != Outcome::Rejected && *first_route == attempt.route {
                     open.attempts.retain(|other| other.id != attempt.id);
                     self.record_sample(now, request, attempt, None);
                 }
+                (outcome != Outcome::Rejected).then(|| self.get_class(request).silence.record_failure());
             }
             None => {}
         }
@@ -288,3 +293,6 @@ impl RouteSelector {
 fn get_cost(request: &RequestInfo) -> f64 {
     1.0 + request.byte_count as f64 / BYTES_PER_BUDGET_UNIT
 }
+
+#[cfg(test)]
+mod tests;

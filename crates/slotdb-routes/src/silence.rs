@@ -14,6 +14,8 @@ pub(crate) struct Silence {
     attempt_count: u32,
     running_count: usize,
     ended_at: Instant,
+    /// One of those attempts has failed.
+    has_failure: bool,
 }
 
 impl Silence {
@@ -23,13 +25,21 @@ impl Silence {
 
     pub fn record_start(&mut self, now: Instant) {
         if self.attempt_count == 0 || !self.is_active(now) {
-            (self.started_at, self.attempt_count) = (now, 0);
+            (self.started_at, self.attempt_count, self.has_failure) = (now, 0, false);
         }
         (self.attempt_count, self.running_count) = (self.attempt_count.saturating_add(1), self.running_count + 1);
     }
 
     pub fn record_answer(&mut self) {
         self.attempt_count = 0;
+    }
+
+    pub fn record_failure(&mut self) {
+        self.has_failure = true;
+    }
+
+    pub fn has_failure(&self) -> bool {
+        self.has_failure
     }
 
     pub fn record_end(&mut self, now: Instant) {

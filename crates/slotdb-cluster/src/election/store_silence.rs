@@ -12,10 +12,6 @@ pub(crate) struct StoreSilence {
 }
 
 impl StoreSilence {
-    pub fn get_duration(&self, now: Instant) -> Duration {
-        now - self.started_at.unwrap_or(now)
-    }
-
     pub fn record_request(&mut self, now: Instant) {
         self.started_at.get_or_insert(now);
     }

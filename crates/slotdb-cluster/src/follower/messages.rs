@@ -193,6 +193,17 @@ impl Follower {
         let is_same_leader =
             self.succession.as_ref().is_some_and(|succession| succession.leader_address == leader_address);
         let is_same_link = self.is_following(link);
+        // A leader without the store cannot read the claim of its successor, which may be unable to tell it.
+        let epochs = heartbeat.cursor.and_then(|cursor| cursor.epoch).zip(replica.get_cursor().epoch);
+        if epochs.is_some_and(|(own, applied)| {
+            own.id.claim_slot < applied.id.claim_slot && own.id.node_id != applied.id.node_id
+        }) {
+            if is_same_link {
+                self.session = None;
+                self.discard_rank();
+            }
+            return None;
+        }
         // Another leader that has lost the store may not know that it has been replaced.
         let is_known = is_same_link || (is_same_leader && self.get_rank().is_some());
         let is_log_writable = heartbeat.stall < timeouts.get_commit_timeout();

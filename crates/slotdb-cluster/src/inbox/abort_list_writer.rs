@@ -1,13 +1,10 @@
 //! Writes the next version of the [abort list](crate::abort_list), on the version that the reader knows.
 
-use std::time::Duration;
-
 use slotdb_format::store::StoreResponse;
 use slotdb_format::stored::abort_list::AbortList;
 use slotdb_format::time::Instant;
 use slotdb_log::Backoff;
 
-use crate::election::store_silence::StoreSilence;
 use crate::inbox::abort_list_reader::AbortListReader;
 use crate::node::effects::Effects;
 use crate::node::operation::{ListCheck, ListWrite, Operation, ResolverTag};
@@ -19,18 +16,9 @@ pub(crate) struct AbortListWriter {
     retry: Backoff,
     /// An attempt has failed, and its retry delay has not been seen to end.
     is_delayed: bool,
-    silence: StoreSilence,
 }
 
 impl AbortListWriter {
-    /// A silence ends once nothing waits for the list, since no PUT could then end it.
-    pub fn measure_silence(&mut self, now: Instant, is_awaited: bool) -> Duration {
-        if !is_awaited {
-            self.silence = StoreSilence::default();
-        }
-        self.silence.get_duration(now)
-    }
-
     pub fn is_ready(&mut self, now: Instant, reader: &mut AbortListReader, effects: &mut Effects) -> bool {
         if !effects.poll_deadline(now, self.retry.due_at) {
             return false;
@@ -55,7 +43,6 @@ impl AbortListWriter {
         if let Some((list, (number, condition))) = list.zip(reader.get_write_target()) {
             let list = AbortList { revision: reader.get_list().revision + 1, ..list };
             let request = list.to_request(number, condition);
-            self.silence.record_request(now);
             effects.start_store_request(create_operation(ResolverTag::WriteList(ListWrite { number, list })), request);
         }
     }
@@ -67,7 +54,6 @@ impl AbortListWriter {
         response: &StoreResponse,
         reader: &mut AbortListReader,
     ) {
-        self.silence.record_response(now, response);
         if *response == StoreResponse::Done {
             reader.record_write(write.number, write.list);
             (self.retry, self.is_delayed) = (Backoff::default(), false);
@@ -80,6 +66,8 @@ impl AbortListWriter {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use slotdb_format::codec::{ObjectKind, encode_object};
     use slotdb_format::store::{ObjectVersion, PutCondition, StoredObject};
     use slotdb_format::time::Timestamp;

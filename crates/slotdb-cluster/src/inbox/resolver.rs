@@ -7,7 +7,6 @@
 //! unless the database has no direct table, and so no acknowledged insert outside the log.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use slotdb_format::ids::{IntentId, Sequence};
 use slotdb_format::model::{self, Intent, Submission};
@@ -26,7 +25,7 @@ use crate::node::operation::{Operation, ResolverTag};
 use crate::replica::Replica;
 
 /// Further ids wait until listed ones are decided.
-const MAX_LISTED_IDS: usize = 16_384;
+pub(crate) const MAX_LISTED_IDS: usize = 16_384;
 /// An id stays listed while its writer's record is not in memory. With more such ids than this, the
 /// next version waits for the records, which the replica loads once they have been asked for.
 const MAX_UNLOADED_IDS: usize = 64;
@@ -57,11 +56,6 @@ impl Resolver {
 
     pub fn retain_pending(&mut self, is_pending: impl Fn(&IntentId) -> bool) {
         self.waiting.retain(is_pending);
-    }
-
-    /// How long the waiting requests have had no answer to a PUT of the list.
-    pub fn measure_put_silence(&mut self, now: Instant) -> Duration {
-        self.writer.measure_silence(now, !self.waiting.is_empty())
     }
 
     /// Returns the submissions that may now be sent. They include those for ids that other nodes have

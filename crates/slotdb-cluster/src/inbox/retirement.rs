@@ -5,7 +5,6 @@
 //! inbox that starts afterwards must then find none of their inserts. An object that disappears has committed.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use slotdb_format::ids::IntentId;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
@@ -42,11 +41,6 @@ impl Retirements {
 
     pub fn retain_pending(&mut self, is_pending: impl Fn(&IntentId) -> bool) {
         self.waiting.retain(|intent_id, _| is_pending(intent_id));
-    }
-
-    /// How long the waiting requests have had no answer to a PUT of the list.
-    pub fn measure_put_silence(&mut self, now: Instant) -> Duration {
-        self.writer.measure_silence(now, !self.waiting.is_empty())
     }
 
     /// Returns the retirements that may now be sent, or why they must be tried again.

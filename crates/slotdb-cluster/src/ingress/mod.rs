@@ -26,7 +26,9 @@ use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{ConnectionId, IntentId, Position};
 use slotdb_format::log::{Batch, StoredVerdict};
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{ClientResponse, EncodedSubmission, FlowStatus, SizeClass, SubmissionGroup, WriteCharge, v3};
+use slotdb_format::wire::{
+    ClientResponse, EncodedSubmission, FlowStatus, SizeClass, SubmissionGroup, WriteCharge, WriteLimit, v3,
+};
 use slotdb_format::writer_day::WriterDay;
 use slotdb_txn::{IntentStatus, LoadedRecords, Snapshot};
 
@@ -43,7 +45,7 @@ use super::{NodeConfig, Output, RepeatedVerdict};
 use crate::election::leader_view::{LeaderHealth, LeaderView};
 use crate::inbox::abort_list_reader::AbortListReader;
 use crate::inbox::direct_path::DirectPath;
-use crate::inbox::resolver::Resolver;
+use crate::inbox::resolver::{MAX_LISTED_IDS, Resolver};
 use crate::inbox::retirement::Retirements;
 use crate::ingress::pacing::Pacing;
 use crate::ingress::write_runs::{CommittedRun, ReceivedSubmission};
@@ -164,7 +166,13 @@ impl Ingress {
                 continue;
             }
             let charge = WriteCharge::new(submission.get_byte_count(), is_urgent);
-            let node_limit = usage.find_exceeded_limit(charge, state_bytes);
+            // One round of the resolver decides this many ids, however low the limit for writes is.
+            let is_exempt = |limit: &WriteLimit| {
+                matches!(limit, WriteLimit::PendingCount(_))
+                    && submission.is_abort()
+                    && self.pending.len() < MAX_LISTED_IDS
+            };
+            let node_limit = usage.find_exceeded_limit(charge, state_bytes).filter(|limit| !is_exempt(limit));
             if let Some(limit) = node_limit.or_else(|| account.find_exceeded_limit(&submission, charge)) {
                 effects.counters.refusal_count += 1;
                 self.counters.record_refusal(limit);

@@ -83,6 +83,7 @@ pub(super) struct Pending {
     pub submission: EncodedSubmission,
     pub stage: Stage,
     pub values: ValuePlacement,
+    has_replaced_segment: bool,
     /// See [`model::Operation::is_urgent`].
     pub is_urgent: bool,
     pub lookup: Lookup,
@@ -120,6 +121,7 @@ impl Pending {
             submission,
             stage,
             values: ValuePlacement::Inline,
+            has_replaced_segment: false,
             is_urgent: false,
             lookup: Lookup::Needed,
             forwarding: Forwarding::NotSent,
@@ -164,7 +166,10 @@ impl Pending {
                 segments.needs_segment(now, SeparableValues { byte_count, is_urgent: self.is_urgent })
             }
             ValuePlacement::Storing => return None,
-            ValuePlacement::Stored(_) if self.has_expired_segment(segments.log_time) => segments.is_enabled(),
+            // An evaluation that takes longer than a segment lasts would otherwise never commit.
+            ValuePlacement::Stored(_) if self.has_expired_segment(segments.log_time) => {
+                segments.is_enabled() && !std::mem::replace(&mut self.has_replaced_segment, true)
+            }
             ValuePlacement::Stored(stored) => return Some(stored.submission.clone()),
         };
         if !needs_segment {

@@ -29,8 +29,9 @@ use crate::node::operation::{FoldTag, LeaderTag, Operation};
 
 /// Finds the objects of nodes that died or cannot reach the leader, within a second in all.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(400);
-/// The same second still leaves 100 ms each for the listing, the GET and the slot's PUT, but nothing for a retry.
-const IDLE_SEARCH_INTERVAL: Duration = MAX_FOLD_AGE.saturating_sub(Duration::from_millis(300));
+/// The same second still leaves 99 ms each for the listing, the GET and the slot's PUT, but nothing for a retry.
+/// These listings are most of an idle database's bill.
+const IDLE_SEARCH_INTERVAL: Duration = MAX_FOLD_AGE.saturating_sub(Duration::from_millis(297));
 /// While searches find such objects, their writers are waiting for it. A writer's next object follows its verdict,
 /// which can take longer, so this interval lasts for `SEARCH_INTERVAL`.
 const BUSY_SEARCH_INTERVAL: Duration = Duration::from_millis(100);

@@ -21,6 +21,8 @@ pub(crate) struct OwnAccess {
     pub resumed_at: Instant,
     /// See [`crate::follower::Follower::store_trusted_at`].
     trusted_at: Instant,
+    /// When the node last had a peer that could send its requests.
+    peer_usable_at: Instant,
     is_store_lost: bool,
     are_tables_lost: bool,
     /// Another node may serve this one's clients, and this one cannot.
@@ -87,9 +89,13 @@ impl Node {
         // Requests that fail through its peers too would fail on the node to which its clients move.
         let is_alone = !self.has_live_link() || !routes.has_peer_route;
         let is_lost = is_too_long(routes.silence) || is_log_stalled || (are_tables_lost && is_alone);
-        let list_silence =
-            self.ingress.resolver.measure_put_silence(now).max(self.ingress.retirements.measure_put_silence(now));
-        let is_impaired = is_lost || (is_alone && (are_reads_lost || is_too_long(list_silence)));
+        if !is_alone {
+            self.own_access.peer_usable_at = now;
+        }
+        // PUTs time out on a store that is slow for every node, and a link may break for a moment meanwhile.
+        let write_silence = routes.write_silence.min(now - self.own_access.peer_usable_at);
+        let is_class_lost = are_reads_lost || is_too_long(write_silence);
+        let is_impaired = is_lost || (is_alone && is_class_lost);
         match (self.own_access.is_store_lost, is_lost) {
             (false, true) => tracing::warn!("not ready: this node cannot use the store, and sends its clients away"),
             (true, false) => {
@@ -100,7 +106,7 @@ impl Node {
         }
         let access = &mut self.own_access;
         (access.is_store_lost, access.are_tables_lost, access.is_impaired) = (is_lost, are_tables_lost, is_impaired);
-        let is_blocked = are_reads_lost && !routes.has_peer_route;
+        let is_blocked = is_class_lost && !routes.has_peer_route;
         if is_blocked && matches!(self.role, Role::Leader(_)) {
             // As a follower it may not send the requests that fail, and they may fail for its successor too.
             access.trusted_at = now + MIN_TENURE;

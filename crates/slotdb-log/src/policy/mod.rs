@@ -15,6 +15,7 @@ mod size_cost;
 
 use std::time::Duration;
 
+use slotdb_format::latency::DEFAULT_INITIAL_LATENCY;
 use slotdb_format::time::Instant;
 
 use self::budget::RepeatBudget;
@@ -248,9 +249,10 @@ impl Pacer {
         self.puts.get_delay()
     }
 
-    /// How long a PUT may go unanswered before the same slot is sent again.
+    /// How long a PUT may go unanswered before the same slot is sent again. If over a tenth of the PUTs stall, the high
+    /// estimate is the length of a stall, so the median limits it.
     pub fn get_hedge_delay(&self) -> Duration {
-        self.puts.latency.get_hedge_delay()
+        self.puts.latency.get_hedge_delay().min((self.puts.latency.get_typical() * 8).max(DEFAULT_INITIAL_LATENCY))
     }
 
     /// A slot has started whose new batch has `entry_count` entries in `byte_count` bytes.

@@ -330,3 +330,17 @@ fn lost_puts_are_all_sent_again_once_a_later_one_is_answered() {
     let (_, end_ms) = land_slots(|time_ms| if time_ms < 1000 { u64::MAX } else { time_ms + 3 });
     assert!(end_ms <= 1250, "end_ms is {end_ms}");
 }
+
+#[test]
+fn stalls_of_a_fifth_of_the_puts_do_not_delay_a_hedge_by_their_length() {
+    let (mut stream, mut now) = (SlotStream::after_claim(SlotPolicy::default(), SlotNumber(0)), Instant(1));
+    for latency_ms in [2500, 30, 30, 30, 30].repeat(8) {
+        stream.start_unpaced_slot(now, Vec::new());
+        let (tag, _) = stream.poll_request(now).unwrap();
+        now = now + Duration::from_millis(latency_ms);
+        stream.handle_response(now, tag, StoreResponse::Done);
+    }
+    stream.start_unpaced_slot(now, Vec::new());
+    stream.poll_request(now).unwrap();
+    assert_eq!(stream.get_deadline() - now, Duration::from_millis(240));
+}

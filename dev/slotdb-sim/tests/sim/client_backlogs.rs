@@ -34,3 +34,16 @@ fn backlog_that_does_not_shrink_extends_no_timeout() {
     assert_eq!(violation.property, Property::Progress);
     assert!(violation.message.starts_with("after 15s "), "{violation}");
 }
+
+#[test]
+fn low_pending_limit_of_a_node_does_not_delay_the_resolves_of_a_backlog() {
+    let client = ClientSettings { timeout: 60 * SECOND, max_interval_ms: 5, ..ClientSettings::new_pinned(0) };
+    let mut scenario = Scenario { clients: vec![client], ..Scenario::new_healthy(0, 1) };
+    scenario.nodes[0].tuning.max_pending_intents = 6;
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_for(2 * SECOND).unwrap();
+    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::Pause(3 * SECOND)));
+    simulation.run_for(2 * SECOND).unwrap();
+    simulation.inject_fault(Fault::RestartClient(0));
+    simulation.run_to_end().unwrap();
+}

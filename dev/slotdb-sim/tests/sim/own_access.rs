@@ -1,5 +1,7 @@
 //! A node without the store sends its clients away, gives up its duty and rank, and bounds its memory.
 
+use std::time::Duration;
+
 use slotdb_client::Request;
 use slotdb_format::model::{MutationKind, Operation, Route};
 use slotdb_format::store::{LOG_DIRECTORY, ZONAL_DIRECTORY};
@@ -10,6 +12,7 @@ use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
 use slotdb_sim::workload::{ORDERS, Workload, create_mutation, create_order, create_transaction};
 
 use crate::failover::{SECOND, start_cluster};
+use crate::seed_runner::check_seeds;
 use crate::zonal::create_policy;
 
 const PARTITION: NodeFault =
@@ -231,4 +234,45 @@ fn slow_compaction_finishes_while_a_zonal_bucket_fails_for_every_node() {
     start_purge(&mut simulation);
     simulation.run_for(900 * SECOND).unwrap();
     assert_eq!(simulation.get_statistics().finished_purge_count, 1);
+}
+
+#[test]
+fn duty_leaves_a_follower_without_peers_whose_writes_fail() {
+    for offset in [1, 2] {
+        let (mut simulation, leader_index) = start_checkpointing_cluster(1, usize::MAX);
+        for fault in [NodeFault::RefuseRequests, NodeFault::FailRequests("PUT")] {
+            simulation.inject_fault(Fault::Node(Target::Node((leader_index + offset) % 3), fault));
+        }
+        simulation.run_for(SECOND).unwrap();
+        let position = simulation.get_oracle().get_position();
+        simulation.run_for(8 * SECOND).unwrap();
+        assert!(simulation.get_oracle().get_checkpoint_position() >= position, "offset {offset}");
+    }
+}
+
+/// A follower with a gap needs the regional log, although the leader commits without it.
+#[test]
+fn zonal_leader_without_peers_is_replaced_if_its_regional_slots_fail() {
+    let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(1, 3).with_zonal_policy(create_policy(2)));
+    for fault in [NodeFault::RefuseRequests, NodeFault::FailRequests("PUT log")] {
+        simulation.inject_fault(Fault::Node(Target::Node(leader_index), fault));
+    }
+    simulation.run_for(5 * SECOND).unwrap();
+    assert!(matches!(simulation.list_nodes(NodeRole::Leader)[..], [index] if index != leader_index));
+}
+
+/// The old leader cannot read the fences, and its successor can tell nobody.
+#[test]
+fn follower_leaves_a_leader_that_its_log_shows_to_be_replaced() {
+    let run_seed = |seed| {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
+        let [isolated_index, follower_index] = [1, 2].map(|offset| (leader_index + offset) % 3);
+        simulation.inject_fault(Fault::Node(Target::Node(isolated_index), PARTITION));
+        for fault in [NodeFault::FailForwarding, NodeFault::DisconnectStore] {
+            simulation.inject_fault(Fault::Node(Target::Node(leader_index), fault));
+        }
+        simulation.run_for(10 * SECOND).unwrap();
+        simulation.measure_write(follower_index).unwrap_or(Duration::MAX)
+    };
+    check_seeds(0..8, run_seed, |duration| *duration < 2 * SECOND);
 }

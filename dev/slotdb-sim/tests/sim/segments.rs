@@ -105,6 +105,17 @@ fn expired_segment_is_written_again() -> CheckResult {
 }
 
 #[test]
+fn write_that_outlasts_each_of_its_segments_commits_inline() -> CheckResult {
+    let (mut simulation, leader_index) =
+        start_cluster(0, SegmentPolicy { lifetime_ms: 100, ..SegmentPolicy::EVERY_VALUE })?;
+    let delay = NodeFault::DelayRequests { kind: "PUT segments", delay: Duration::from_millis(100), percentage: 100 };
+    simulation.inject_fault(Fault::Node(Target::AllNodes, delay));
+    assert!(simulation.measure_write((leader_index + 1) % 3)? < Duration::from_secs(2));
+    assert_eq!(simulation.get_statistics().reference_count, 0);
+    simulation.run_to_end().map(drop)
+}
+
+#[test]
 fn node_that_cannot_write_segments_sends_its_values_inline() -> CheckResult {
     let (mut simulation, _) = start_cluster(0, SegmentPolicy::EVERY_VALUE)?;
     simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("PUT segments")));
