@@ -1,7 +1,7 @@
 //! The nodes that the client has learned from the cluster, and its connection attempts to them.
 //!
 //! Invariants:
-//! - A learned node is tried only once the handshake with every given address has failed.
+//! - Without a connection, a learned node is tried only once every given address has failed its handshake or left the list.
 //! - Those attempts run beside the given ones, and their failures are ignored, so they delay and fail nothing.
 
 use std::collections::BTreeMap;

@@ -43,6 +43,8 @@ pub(super) struct Link {
     /// `Some` while the open connection leads to a learned node.
     pub learned_address: Option<String>,
     pub learned_count: usize,
+    /// How many of the given addresses the latest list has. `None` until a list has had one of several.
+    listed_given_count: Option<usize>,
     /// Of the given addresses, since one has last succeeded.
     failed_handshake_count: usize,
     /// Failures since a request was last served.
@@ -69,6 +71,17 @@ impl Client {
     pub fn set_known_node_count(&mut self, node_count: usize) {
         self.link.known_node_count = node_count;
     }
+
+    /// Records how many of the given addresses a list of nodes had before the driver removed them.
+    ///
+    /// A client of several advertised addresses is behind no load balancer, and was not meant for one node. So it
+    /// follows advice to learned nodes too.
+    pub fn record_listed_given_count(&mut self, given_count: usize) {
+        let link = &mut self.link;
+        if link.listed_given_count.is_some() || (given_count > 0 && link.node_order.len() > 1) {
+            link.listed_given_count = Some(given_count);
+        }
+    }
 }
 
 impl Link {
@@ -89,6 +102,7 @@ impl Link {
             is_watching_nodes: false,
             learned_address: None,
             learned_count: 0,
+            listed_given_count: None,
             failed_handshake_count: 0,
             failure_count: 0,
             last_failure: None,
@@ -96,14 +110,22 @@ impl Link {
         }
     }
 
-    /// Learned nodes count only while one of them is in use.
     pub fn get_node_count(&self) -> usize {
-        let learned_count = self.learned_address.as_ref().map_or(0, |_| self.learned_count);
-        self.node_order.len().max(self.known_node_count) + learned_count
+        self.node_order.len().max(self.known_node_count)
+            + if self.uses_learned_nodes() { self.learned_count } else { 0 }
+    }
+
+    fn uses_learned_nodes(&self) -> bool {
+        self.learned_address.is_some() || self.listed_given_count.is_some()
+    }
+
+    /// Whether the cluster has listed given addresses, and no longer does.
+    pub fn have_given_nodes_left(&self) -> bool {
+        self.listed_given_count == Some(0)
     }
 
     pub fn are_given_nodes_unreachable(&self) -> bool {
-        self.failed_handshake_count >= self.node_order.len()
+        self.failed_handshake_count >= self.node_order.len() || self.have_given_nodes_left()
     }
 
     pub fn is_open(&self) -> bool {
@@ -169,13 +191,16 @@ impl Link {
     }
 
     /// Successive values of `attempt_index` select each address but the current one. A client's only address is
-    /// selected too, since it may be a host name of several nodes. On a learned node, they also select from `learned`.
+    /// selected too, since it may be a host name of several nodes. They select from `learned` first, if the client uses those.
     pub fn select_other_node(&self, attempt_index: usize, learned: &[String]) -> Node {
-        if let Some(current) = &self.learned_address {
-            let others = learned.iter().filter(|address| *address != current).cloned().map(Node::Learned);
-            let mut nodes = others.chain(self.node_order.iter().copied().map(Node::Given)).cycle();
-            let node_count = learned.len() - usize::from(learned.contains(current)) + self.node_order.len();
-            return nodes.nth(attempt_index % node_count).expect("a client has a given node");
+        if self.learned_address.is_some() || (self.uses_learned_nodes() && !learned.is_empty()) {
+            let current = self.learned_address.as_ref();
+            let others = learned.iter().filter(|address| Some(*address) != current).cloned().map(Node::Learned);
+            let given =
+                self.node_order.iter().filter(|index| current.is_some() || **index != self.node_order[self.cursor]);
+            let nodes = others.chain(given.copied().map(Node::Given));
+            let node_count = nodes.clone().count();
+            return nodes.cycle().nth(attempt_index % node_count).expect("a learned or a given node is not current");
         }
         let offset = 1 + attempt_index % (self.node_order.len() - 1).max(1);
         Node::Given(self.node_order[(self.cursor + offset) % self.node_order.len()])

@@ -31,6 +31,8 @@ pub(crate) struct LeaderView {
     pub is_access_impaired: bool,
     /// It is drained, or some of its requests work only through a peer, so clients should move.
     pub is_shedding: bool,
+    /// An operator waits for its clients to leave.
+    pub is_drained: bool,
     /// By how much the cluster's slowness delays the replacement of a failed leader.
     pub detection_delay: Duration,
     /// The leader may have an older format, and then cannot read an inbox object or an abort list of this node.

@@ -115,7 +115,11 @@ impl Followers {
     }
 
     /// Gives rank 0 to the follower on `link`, which has asked for the leadership, unless it lags or lacks the store.
+    /// Of two that ask at once the first is served, and the other then asks that one.
     pub fn promote_follower(&mut self, now: Instant, link: PeerLink) {
+        if self.applicant.is_some_and(|(applicant, ..)| applicant != link) {
+            return;
+        }
         let is_applicant = |follower: &FollowerLink| follower.link == link && self.is_current(now, follower);
         let Some(index) = self.links.iter().position(is_applicant) else { return };
         let earlier = self.applicant.filter(|(applicant, ..)| index == 0 && *applicant == link);
@@ -346,6 +350,7 @@ impl Followers {
 
     pub fn run_due_work(&mut self, now: Instant, timeouts: &Timeouts, replica: &Replica, effects: &mut Effects) {
         self.tolerance = timeouts.get_tolerance();
+        self.applicant.take_if(|(.., latest_at)| now - *latest_at >= timeouts.get_takeover_timeout());
         self.demote_lagging_standby(now, timeouts);
         self.links.sort_by_key(|follower| follower.is_store_lost);
         let link_timeout = LINK_TIMEOUT + timeouts.get_detection_delay();

@@ -370,6 +370,7 @@ impl Node {
             detection_delay: self.timeouts.get_detection_delay(),
             is_access_impaired: self.own_access.is_impaired && !is_planted(PlantedBug::KeepClientsWithoutStore),
             is_shedding: self.own_access.is_degraded() || self.is_drained,
+            is_drained: self.is_drained,
             is_format_unconfirmed: self.replica.find_older_format().is_some() || is_log_unread,
             ..view
         }

@@ -33,6 +33,8 @@ use crate::wire::{LINK_TIMEOUT, LoadAssignment, LoadReport, PeerMessage, STANDBY
 const SURPLUS_DIVISOR: usize = 16;
 /// The delay before a client that has stayed is advised again doubles this many times.
 const MAX_BACKOFF_DOUBLINGS: u32 = 6;
+/// A node that still serves tells this many clients to leave in each `STANDBY_PING_INTERVAL`.
+const LEAVING_GROUP_SIZE: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Advisor {
@@ -53,6 +55,11 @@ pub(super) struct Advisor {
     next_round_at: Instant,
     /// While the node is cut off, when it next tells its clients to leave.
     next_eviction_at: Option<Instant>,
+    /// The clients that it has yet to tell, and when it tells the next group.
+    leaving_ids: Vec<ConnectionId>,
+    next_group_at: Instant,
+    /// How many that stayed it has disconnected, until the time by which they are back if they find no other node.
+    returning: Option<(usize, Instant)>,
 }
 
 #[derive(Default)]
@@ -124,7 +131,7 @@ impl Advisor {
     }
 
     pub fn count_movable_clients(&self) -> usize {
-        self.movable_clients.len()
+        self.movable_clients.len().max(self.returning.map_or(0, |(client_count, _)| client_count))
     }
 
     /// The next client connection to close.
@@ -143,7 +150,8 @@ impl Advisor {
         effects: &mut Effects,
     ) -> Option<PeerMessage> {
         let is_cut_off = view.is_partitioned || view.is_access_impaired || view.is_shedding;
-        self.evict_if_partitioned(now, is_cut_off, view.is_access_impaired, effects);
+        self.evict_if_partitioned(now, is_cut_off, view.is_access_impaired || view.is_drained);
+        self.advise_leaving(now, view, effects);
         if view.health != LeaderHealth::Responsive || is_cut_off || !(is_current || view.is_local) {
             (self.target_count, self.shares) = (None, None);
             self.queueing.discard_shortest_round_trip();
@@ -181,12 +189,16 @@ impl Advisor {
         }
     }
 
-    fn evict_if_partitioned(&mut self, now: Instant, is_partitioned: bool, is_impaired: bool, effects: &mut Effects) {
+    fn evict_if_partitioned(&mut self, now: Instant, is_partitioned: bool, must_be_empty: bool) {
+        self.returning.take_if(|(_, returned_at)| now >= *returned_at);
         if !is_partitioned {
             self.next_eviction_at = None;
+            self.leaving_ids.clear();
         } else if self.next_eviction_at.is_none_or(|eviction_at| now >= eviction_at) {
             // A client ignores a node that advises `Leave` too, although one that only lacks its peers would serve it.
-            if is_impaired && self.next_eviction_at.is_some() {
+            // A blocking client reads no advice between its calls.
+            if must_be_empty && self.next_eviction_at.is_some() {
+                self.returning = Some((self.movable_clients.len(), now + LINK_TIMEOUT));
                 for connection_id in std::mem::take(&mut self.movable_clients).into_keys() {
                     self.handle_closed(connection_id);
                     self.disconnects.push(connection_id);
@@ -194,10 +206,26 @@ impl Advisor {
             }
             // A client that finds no better node is served in between.
             self.next_eviction_at = Some(now + LINK_TIMEOUT * 2);
-            for connection_id in self.movable_clients.keys() {
-                effects.respond(*connection_id, create_advice(Placement::Leave, self.send_interval));
-            }
+            self.leaving_ids = self.movable_clients.keys().rev().copied().collect();
             self.disconnects.extend(std::mem::take(&mut self.unsubscribed_ids));
+        }
+    }
+
+    /// The clients of a node that still serves lose nothing by staying. So their handshakes, resends and watches reach
+    /// the other nodes in groups, and not during the takeover that follows this node's handover.
+    fn advise_leaving(&mut self, now: Instant, view: &LeaderView, effects: &mut Effects) {
+        let client_count = match view.health {
+            _ if self.leaving_ids.is_empty() => return,
+            _ if view.is_partitioned || view.is_access_impaired => usize::MAX,
+            LeaderHealth::Unresponsive => return,
+            _ if effects.poll_deadline(now, self.next_group_at) => LEAVING_GROUP_SIZE,
+            _ => return,
+        };
+        self.next_group_at = now + STANDBY_PING_INTERVAL;
+        effects.wake_at(self.next_group_at);
+        let connection_ids = std::iter::from_fn(|| self.leaving_ids.pop());
+        for connection_id in connection_ids.filter(|id| self.movable_clients.contains_key(id)).take(client_count) {
+            effects.respond(connection_id, create_advice(Placement::Leave, self.send_interval));
         }
     }
 }

@@ -150,3 +150,18 @@ fn send_interval_of_many_clients_is_limited_by_the_put_latency() {
     cluster.run_seconds(2);
     assert!(cluster.advisors.iter().all(|advisor| (12..=16).contains(&advisor.send_interval.as_millis())));
 }
+
+#[test]
+fn drained_node_advises_groups_after_the_takeover_and_then_disconnects_those_that_stay() {
+    let mut advisor = Cluster::new([80, 0, 0]).advisors.into_iter().next().unwrap();
+    let mut run_advisor = |time_ms: u64, health| {
+        let view = LeaderView { health, is_shedding: true, is_drained: true, ..LeaderView::default() };
+        let mut effects = Effects::default();
+        advisor.run_due_work(Instant(time_ms * 1000), &view, true, PUT_LATENCY, &mut effects);
+        let disconnect_count = std::iter::from_fn(|| advisor.poll_disconnect()).count();
+        [take_placements(&mut effects).len(), disconnect_count, advisor.count_movable_clients()]
+    };
+    assert_eq!(run_advisor(0, LeaderHealth::Unresponsive), [0, 0, 80]);
+    let counts = [100, 105, 110, 120, 130, 3000, 4500].map(|time_ms| run_advisor(time_ms, LeaderHealth::Responsive));
+    assert_eq!(counts, [[32, 0, 80], [0, 0, 80], [32, 0, 80], [16, 0, 80], [0, 0, 80], [0, 80, 80], [0, 0, 0]]);
+}

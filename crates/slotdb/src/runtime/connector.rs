@@ -183,9 +183,12 @@ impl Connector {
         self.open_address(self.get_address(node_index), first_index, reactor).await
     }
 
-    /// Whether an advertised `address` is well-formed, and not one of the given ones.
-    pub(super) fn is_new_address(&self, address: &str) -> bool {
-        is_host_and_port(address) && (0..self.get_node_count()).all(|index| self.get_address(index) != address)
+    /// Removes the advertised `addresses` that are malformed or given, and returns the number of the given ones.
+    pub(super) fn retain_new_addresses(&self, addresses: &mut Vec<String>) -> usize {
+        addresses.retain(|address| is_host_and_port(address));
+        let is_given =
+            |address: &mut String| (0..self.get_node_count()).any(|index| self.get_address(index) == address);
+        addresses.extract_if(.., is_given).count()
     }
 
     /// Checks the certificate and the database of a given or learned `address`.

@@ -224,7 +224,7 @@ impl Driver {
                 }
                 Response::Decoded(mut response) => {
                     if let ClientResponse::Nodes(addresses) = &mut response {
-                        addresses.retain(|address| self.connector.is_new_address(address));
+                        self.client.record_listed_given_count(self.connector.retain_new_addresses(addresses));
                     }
                     self.client.handle_response(now, connection_id, response);
                 }

@@ -42,6 +42,8 @@ pub fn create_bucket_options(endpoint: &str, client_name: &str) -> BucketOptions
 #[derive(Clone)]
 pub struct ClusterOptions {
     pub node_count: usize,
+    /// Further nodes, which only a fault starts.
+    pub spare_node_count: usize,
     pub storage_profile: StorageProfile,
     pub seed: u64,
     /// `None` for the running binary.
@@ -74,8 +76,8 @@ impl Cluster {
         let mut emulator_process = ChildProcess::spawn("the emulator".to_owned(), command)?;
         let endpoint = emulator_process.wait_for_line("listening on ", WAIT_TIMEOUT).await?;
         let process_links = ProcessLinks::default();
-        let nodes =
-            (0..options.node_count).map(|index| Node::create(index, &endpoint, directory, options, &process_links));
+        let nodes = (0..options.node_count + options.spare_node_count)
+            .map(|index| Node::create(index, &endpoint, directory, options, &process_links));
         let cluster = Self {
             emulator: EmulatorClient::new(&endpoint)?,
             nodes: try_join_all(nodes).await?,
@@ -83,14 +85,18 @@ impl Cluster {
             emulator_process: RefCell::new(Some(emulator_process)),
         };
         if options.node_count > 0 {
-            try_join_all(cluster.nodes.iter().map(Node::start)).await?;
+            try_join_all(cluster.nodes[..options.node_count].iter().map(Node::start)).await?;
             cluster.wait_until_healthy().await?;
         }
         Ok(cluster)
     }
 
+    pub fn iter_started_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.is_started())
+    }
+
     pub fn get_addresses(&self) -> Vec<String> {
-        self.nodes.iter().map(Node::get_client_address).collect()
+        self.iter_started_nodes().map(Node::get_client_address).collect()
     }
 
     /// As [`Self::wait_for_leader`], and the leader commits in the zonal buckets if the cluster has them.
@@ -103,7 +109,7 @@ impl Cluster {
         .await
     }
 
-    /// Waits until one node leads and all others follow it. Returns the leader's index.
+    /// Waits until one node leads and all other started ones follow it. Returns the leader's index.
     pub async fn wait_for_leader(&self) -> anyhow::Result<usize> {
         let mut roles = Vec::new();
         let result = wait_until("one node leads and the others follow", async || {
@@ -111,7 +117,7 @@ impl Cluster {
             roles = statuses.into_iter().map(|status| status.map(|status| status.role)).collect();
             let follower_count = roles.iter().filter(|&&role| role == Some(NodeRole::Follower)).count();
             let leader_index = roles.iter().position(|&role| role == Some(NodeRole::Leader));
-            Ok(leader_index.filter(|_| follower_count + 1 == roles.len()))
+            Ok(leader_index.filter(|_| follower_count + 1 == self.iter_started_nodes().count()))
         });
         result.await.with_context(|| format!("the nodes' roles are {roles:?}"))
     }

@@ -131,6 +131,11 @@ impl Node {
         format!("http://{}", self.limited_link.as_ref().map_or(self.http_address, |link| link.http_proxy.get_address()))
     }
 
+    /// Whether it has been started and not stopped. It may have crashed.
+    pub fn is_started(&self) -> bool {
+        self.process.borrow().is_some()
+    }
+
     pub fn get_process_id(&self) -> Option<u32> {
         self.process.borrow().as_ref()?.get_id()
     }
@@ -202,6 +207,7 @@ impl Node {
 
     /// Bypasses the proxy. `None` if the node does not answer promptly.
     pub async fn get_status(&self) -> Option<NodeStatus> {
+        self.is_started().then_some(())?;
         self.connect_directly().await?.get_status().await.ok()
     }
 

@@ -91,6 +91,7 @@ impl OnsaleArgs {
     pub fn create_cluster_options(&self) -> ClusterOptions {
         ClusterOptions {
             node_count: self.nodes.into(),
+            spare_node_count: self.fault.get_spare_node_count(self.nodes.into()),
             storage_profile: self.storage_profile,
             seed: self.load.workload.seed,
             node_binary: self.node_binary.clone(),
@@ -122,6 +123,7 @@ pub async fn run_onsale(mut args: OnsaleArgs) -> anyhow::Result<Report> {
         "--storage-profile {} needs --nodes 1 or more",
         args.storage_profile
     );
+    ensure!(fault != FaultName::ReplaceNodes || args.fault_count == 1, "--fault replace-nodes needs --fault-count 1");
     ensure!(args.neighbour.is_none() || args.nodes > 0, "--neighbour needs --nodes 1 or more");
     ensure!(
         args.nodes > 0
@@ -251,12 +253,12 @@ impl Run<'_> {
             let session = self.open_session(cluster.get_addresses(), "setup").await?;
             prepare_database(&session, &args.load).await?;
             session.finish()?;
-            Target::from_addresses(cluster.get_addresses())
+            Target::from_addresses(cluster.get_addresses()).with_discovery(args.fault == FaultName::ReplaceNodes)
         };
         self.progress.set_phase("starting the workers");
         let options = FleetOptions {
             target,
-            http_urls: cluster.nodes.iter().map(Node::get_http_url).collect(),
+            http_urls: cluster.iter_started_nodes().map(Node::get_http_url).collect(),
             history_directory: self.directory.to_owned(),
             machine_index: 0,
             machine_count: 1,

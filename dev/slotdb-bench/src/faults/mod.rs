@@ -2,6 +2,7 @@
 //! injects short ones back to back. Each fault starts from a healthy cluster and ends by healing it.
 
 mod partial_failure;
+mod replacement;
 mod retries;
 mod scenarios;
 
@@ -71,7 +72,9 @@ pub enum FaultName {
     ZoneLoss,
     /// Shut down and restart each node in turn. No request may fail.
     RollingRestart,
-    /// All of the above that the storage profile allows except partial-store-failure, in random order, shortened, for the whole run.
+    /// Add twice as many nodes; 5 s later, drain and stop each of the first. The workers learn the new nodes.
+    ReplaceNodes,
+    /// All of the above that the storage profile allows except partial-store-failure and replace-nodes, in random order, shortened, for the whole run.
     Random,
     /// With --mirror: kill every node, and promote the mirror. The nodes return, for 2 s without access to the mirror.
     RegionLoss,
@@ -87,6 +90,11 @@ impl FaultName {
     /// Such a fault ends the cluster, so [`crate::mirror`] injects it.
     pub fn promotes_mirror(self) -> bool {
         matches!(self, Self::RegionLoss | Self::RegionCutOff)
+    }
+
+    /// The nodes that the fault adds to `node_count`.
+    pub fn get_spare_node_count(self, node_count: usize) -> usize {
+        if self == Self::ReplaceNodes { node_count * replacement::SPARE_NODE_FACTOR } else { 0 }
     }
 
     pub fn needs_zonal_buckets(self) -> bool {
@@ -173,7 +181,8 @@ impl<'a> FaultInjector<'a> {
                             .filter(|fault| self.cluster.has_zonal_buckets || !fault.needs_zonal_buckets())
                             .filter(|fault| !fault.promotes_mirror());
                         remaining.extend(all_faults.filter(|fault| {
-                            !matches!(fault, FaultName::None | FaultName::Random | FaultName::PartialStoreFailure)
+                            use FaultName::{PartialStoreFailure, Random, ReplaceNodes};
+                            !matches!(fault, FaultName::None | Random | PartialStoreFailure | ReplaceNodes)
                         }));
                         remaining.shuffle(&mut self.random);
                     }

@@ -148,6 +148,10 @@ impl FaultInjector<'_> {
                     self.cluster.wait_for_leader().await?;
                 }
             }
+            FaultName::ReplaceNodes => {
+                record.node_address = None;
+                super::replacement::replace_nodes(self.cluster, leader_index, duration).await?;
+            }
             FaultName::None | FaultName::Random | FaultName::RegionLoss | FaultName::RegionCutOff => {
                 unreachable!("{fault:?} is not one scenario")
             }

@@ -31,7 +31,7 @@ type ReportedResult = (UnixMicros, UnixMicros, Option<String>, String, Position)
 
 pub async fn run_external_buyer(command_line: &str, config: &WorkerConfig) -> anyhow::Result<()> {
     let (args, tables) = (&config.load, TableNames::new(&config.load.table_prefix));
-    let Target::Nodes { addresses, token, ca_certificate_pem, tls_server_name } = &config.target else {
+    let Target::Nodes { addresses, token, ca_certificate_pem, tls_server_name, .. } = &config.target else {
         bail!("--worker-command cannot embed a node")
     };
     let duration = Duration::from_secs(u64::from(args.warmup) + u64::from(args.duration));

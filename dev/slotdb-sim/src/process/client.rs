@@ -164,8 +164,9 @@ impl ClientProcess {
         match packet {
             Packet::Accepted => self.client.handle_connected(now, connection_id),
             Packet::Response(ClientResponse::Nodes(mut addresses)) => {
-                addresses
-                    .retain(|address| self.settings.node_indexes.iter().all(|index| index.to_string() != *address));
+                let is_given =
+                    |address: &mut String| self.settings.node_indexes.iter().any(|index| index.to_string() == *address);
+                self.client.record_listed_given_count(addresses.extract_if(.., is_given).count());
                 self.client.handle_response(now, connection_id, ClientResponse::Nodes(addresses));
             }
             Packet::Response(response) => self.client.handle_response(now, connection_id, response),

@@ -40,6 +40,17 @@ fn leadership_moves_to_any_follower_in_one_epoch_and_delays_no_write_by_a_third_
 }
 
 #[test]
+fn two_followers_that_ask_for_the_leadership_at_once_get_it_in_turn() {
+    let (mut simulation, _) = start_cluster(Scenario::new_healthy(0, 3));
+    let mut node_indexes = simulation.list_nodes(NodeRole::Follower);
+    for _ in 0..100 {
+        node_indexes.retain(|index| !simulation.control_node(*index, NodeControl::TakeLeadership).unwrap().is_complete);
+        simulation.run_for(Duration::from_millis(20)).unwrap();
+    }
+    assert_eq!((node_indexes, simulation.get_statistics().epoch_count), (Vec::new(), 3));
+}
+
+#[test]
 fn drained_leader_loses_its_clients_and_leads_again_only_if_no_other_node_is_left() {
     for seed in 0..10 {
         let (mut simulation, drained_index) = start_cluster(Scenario::new_healthy(seed, 3));
