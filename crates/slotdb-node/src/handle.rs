@@ -59,24 +59,34 @@ async fn open_node(
 ) -> Result<NodeHandle, NodeError> {
     let (bucket, started_at) = (options.bucket.clone(), slotdb_store::read_monotonic_clock());
     let convert_error = |error: BucketError| NodeError::from_bucket(&bucket, &error);
-    let probe = async { tokio::try_join!(bucket.probe_for_node(), bucket.read_database_id()) };
-    // The error of the probe explains a bucket that cannot be used, so it takes precedence.
-    let (probe_result, backup_result) = tokio::join!(probe, refuse_backup(&bucket));
-    let ((), database_id) = probe_result.map_err(convert_error)?;
-    backup_result?;
-    let database_id = select_database(&options, database_id).await?;
-    let store_proxy = StoreProxy::new();
-    options.bucket = bucket.with_routes(&store_proxy.routes);
-    let zonal = Zonal::open(&options, database_id).await?;
-
-    let context = Context::new(options, runtimes, database_id, zonal, store_proxy);
-    context.store_proxy.set_peer_client(&context.peer_client);
-    let cancel_on_error = context.cancellation.clone().drop_guard();
-    let client = ObjectClient::new(bucket.get_object_store());
     let convert_read_error = |error: StorageError| NodeError::from_bucket(&bucket, &error);
-    let read_lease = async { read_complete_below(&client).await.map_err(convert_read_error) };
-    let ((checkpoints, checkpoint), complete_below, ()) =
-        tokio::try_join!(Checkpoints::open(&context), read_lease, load_predecessor_id(&context.identity, &bucket))?;
+    let (probe_sender, probe_receiver) = oneshot::channel();
+    let probe = async { bucket.probe_for_node().await.map(|()| _ = probe_sender.send(())).map_err(convert_error) };
+    // An existing database is read beside the probe, but nothing is written before that has passed.
+    let open_database = async {
+        let (database_id, backup_result) = tokio::join!(bucket.read_database_id(), refuse_backup(&bucket));
+        let database_id = database_id.map_err(convert_error)?;
+        backup_result?;
+        if database_id.is_none() || options.zonal.is_some() {
+            probe_receiver.await.map_err(|_| NodeError::Internal("the probe of the bucket has failed".to_owned()))?;
+        }
+        let database_id = select_database(&options, database_id).await?;
+        let store_proxy = StoreProxy::new();
+        options.bucket = bucket.with_routes(&store_proxy.routes);
+        let zonal = Zonal::open(&options, database_id).await?;
+
+        let context = Context::new(options, runtimes, database_id, zonal, store_proxy);
+        context.store_proxy.set_peer_client(&context.peer_client);
+        let cancel_on_error = context.cancellation.clone().drop_guard();
+        let client = ObjectClient::new(bucket.get_object_store());
+        let read_lease = async { read_complete_below(&client).await.map_err(convert_read_error) };
+        let (opened, complete_below, ()) =
+            tokio::try_join!(Checkpoints::open(&context), read_lease, load_predecessor_id(&context.identity, &bucket))?;
+        Ok::<_, NodeError>((database_id, context, cancel_on_error, client, opened, complete_below))
+    };
+    // The error of the probe explains a bucket that cannot be used, so it takes precedence.
+    let ((), open_result) = tokio::try_join!(biased; probe, async { Ok(open_database.await) })?;
+    let (database_id, context, cancel_on_error, client, (checkpoints, checkpoint), complete_below) = open_result?;
     let legacy_clock = match checkpoint.catalog.get_cluster_version() {
         ClusterVersion::V4 => read_legacy_clock(&client).await.map_err(convert_read_error)?,
         _ => Default::default(),
