@@ -188,7 +188,7 @@ impl RouteSelector {
                     open.attempts.retain(|other| other.id != attempt.id);
                     self.record_sample(now, request, attempt, None);
                 }
-                (outcome != Outcome::Rejected).then(|| self.get_class(request).silence.record_failure());
+                (outcome != Outcome::Rejected).then(|| self.get_class(request).record_failure(now));
             }
             None => {}
         }

@@ -291,7 +291,7 @@ impl Follower {
                     self.discard_rank();
                 }
             }
-            ReaderEvent::ReachedEnd { started_at } => search.record_log_end(*started_at),
+            ReaderEvent::ReachedEnd { started_at } => search.record_log_end(now, *started_at),
             ReaderEvent::BelowFloor => search.log_read_at = None,
             ReaderEvent::Current { .. } | ReaderEvent::AwaitingCopy => {}
         }

@@ -32,6 +32,8 @@ pub(super) struct Search {
     started_at: Instant,
     /// Nothing listens at the lease's address, so no node is about to take over without the lease.
     pub is_holder_refusing: bool,
+    /// When a process that has just started first reached the end of the log.
+    replayed_at: Option<Instant>,
     has_predecessor: bool,
     /// The takeover from this node's predecessor is due.
     pub is_resuming: bool,
@@ -50,6 +52,7 @@ impl Search {
             startup_duration: Duration::ZERO,
             started_at: now,
             is_holder_refusing: false,
+            replayed_at: None,
             has_predecessor: false,
             is_resuming: false,
         }
@@ -81,7 +84,8 @@ impl Search {
         }
     }
 
-    pub fn record_log_end(&mut self, round_started_at: Instant) {
+    pub fn record_log_end(&mut self, now: Instant, round_started_at: Instant) {
+        self.replayed_at = self.replayed_at.or(self.is_starting.then_some(now));
         (self.log_read_at, self.is_starting) = (Some(round_started_at), false);
     }
 
@@ -122,7 +126,13 @@ impl Search {
             None if is_absent && replica.reader.tail.get_end_slot() == SlotNumber(0) && !self.activity.was_deposed => {
                 self.activity.seen_at
             }
-            None => get_acquisition_time(&self.activity, &self.lease, startup_duration, timeouts) + rank_delay,
+            None => {
+                // A holder that has restarted too needs no lease, and ends its replay at about the same time.
+                let replayed_at = self.replayed_at.filter(|_| !self.is_holder_refusing && !self.has_predecessor);
+                let resumed_at = replayed_at.map_or(Instant(0), |time| time + timeouts.get_store_timeout());
+                resumed_at
+                    .max(get_acquisition_time(&self.activity, &self.lease, startup_duration, timeouts) + rank_delay)
+            }
         })
     }
 

@@ -11,11 +11,12 @@ fn create_selector() -> RouteSelector {
 }
 
 /// Runs a GET of slot `number` as the router does, and returns the number of repeats.
-fn run_read(selector: &mut RouteSelector, now: Instant, number: u64, outcome: Outcome) -> usize {
+fn run_read(selector: &mut RouteSelector, now: Instant, number: u64, get_outcome: fn(&Route) -> Outcome) -> usize {
     let operation = ProxyOperation::Get { path: format!("log/{number}"), range: None };
     let request = RequestInfo::new(&ProxyRequest { bucket_id: None, is_bulk: false, operation });
     let (mut next_attempt, mut used_routes) = (Some(selector.start_attempt(now, &request)), Vec::new());
     while let Some(attempt) = next_attempt.take() {
+        let outcome = get_outcome(&attempt.route);
         selector.record_response(now + LATENCY, &request, &attempt.route, outcome);
         selector.finish_attempt(now + LATENCY, (&request, &attempt), Some((outcome, now + LATENCY)));
         used_routes.push(attempt.route);
@@ -29,7 +30,7 @@ fn run_read(selector: &mut RouteSelector, now: Instant, number: u64, outcome: Ou
 #[test]
 fn failure_on_every_route_counts_only_against_the_first() {
     let mut selector = create_selector();
-    assert_eq!(run_read(&mut selector, Instant(0), 0, Outcome::Failed), 2);
+    assert_eq!(run_read(&mut selector, Instant(0), 0, |_| Outcome::Failed), 2);
     assert!(selector.classes.values().all(|class| class.peers.is_empty()));
 }
 
@@ -37,8 +38,27 @@ fn failure_on_every_route_counts_only_against_the_first() {
 fn class_without_any_answer_gains_one_repeat_in_four_seconds() {
     let mut selector = create_selector();
     let mut count_repeats = |tenths: std::ops::Range<u64>| -> usize {
-        tenths.map(|tenth| run_read(&mut selector, Instant(tenth * 100_000), tenth, Outcome::Failed)).sum()
+        tenths.map(|tenth| run_read(&mut selector, Instant(tenth * 100_000), tenth, |_| Outcome::Failed)).sum()
     };
     assert!(count_repeats(0..100) >= 32);
     assert_eq!(count_repeats(100..500), 10);
+}
+
+/// Only one request is repeated, as the oldest slot of a full window is.
+#[test]
+fn outage_of_every_route_ends_a_detour() {
+    let mut selector = create_selector();
+    let has_detour =
+        |selector: &RouteSelector| selector.classes.values().any(|class| class.get_detour_address().is_some());
+    for tenth in 0..20 {
+        let get_outcome = |route: &Route| if *route == Route::Direct { Outcome::Failed } else { Outcome::Answered };
+        run_read(&mut selector, Instant(tenth * 100_000), tenth, get_outcome);
+    }
+    assert!(has_detour(&selector));
+    let operation = ProxyOperation::Get { path: "log/20".to_owned(), range: None };
+    let request = RequestInfo::new(&ProxyRequest { bucket_id: None, is_bulk: false, operation });
+    let attempt = selector.record_start(Instant(2_000_000), &request, Route::Direct, false);
+    selector.finish_attempt(Instant(2_000_000), (&request, &attempt), Some((Outcome::Failed, Instant(2_000_000))));
+    (21..70).for_each(|tenth| _ = run_read(&mut selector, Instant(tenth * 100_000), 20, |_| Outcome::Failed));
+    assert!(!has_detour(&selector));
 }

@@ -534,3 +534,22 @@ fn clients_leave_a_node_that_has_lost_only_its_peers() {
         assert_eq!(count_clients(&simulation), 0, "seed {seed}");
     }
 }
+
+/// The replay outlasts every timeout, so all nodes could take over as soon as it ends.
+#[test]
+fn restart_of_all_nodes_with_a_long_replay_has_one_candidate() {
+    let count_candidates = |seed| {
+        let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, 3));
+        let delay = NodeFault::DelayRequests { kind: "GET log", delay: SECOND / 4, percentage: 100 };
+        for fault in [NodeFault::Kill { downtime: SECOND / 10, closes_sockets: true }, delay] {
+            simulation.inject_fault(Fault::Node(Target::AllNodes, fault));
+        }
+        let mut candidate_indexes = std::collections::BTreeSet::new();
+        for _ in 0..1000 {
+            simulation.run_for(Duration::from_millis(5)).unwrap();
+            candidate_indexes.extend(simulation.list_nodes(NodeRole::Candidate));
+        }
+        candidate_indexes.len()
+    };
+    check_seeds(0..12, count_candidates, |count| *count == 1);
+}
