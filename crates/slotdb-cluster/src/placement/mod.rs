@@ -47,6 +47,9 @@ pub(super) struct Advisor {
     disconnects: Vec<ConnectionId>,
     /// `None` while the node or its leader cannot serve, or the leader has assigned nothing yet.
     target_count: Option<usize>,
+    has_been_current: bool,
+    /// Other nodes serve, and this one is still replaying the log after its start.
+    is_warming: bool,
     /// `Some` while this node leads.
     shares: Option<Shares>,
     /// Of the link to the leader.
@@ -89,7 +92,7 @@ impl Advisor {
         }
         self.advised_intervals.insert(connection_id, self.send_interval);
         let placement = match self.target_count {
-            _ if self.next_eviction_at.is_some() => Placement::Leave,
+            _ if self.next_eviction_at.is_some() || self.is_warming => Placement::Leave,
             Some(target_count) if self.movable_clients.len() <= target_count => Placement::Join,
             _ => Placement::Stay,
         };
@@ -149,6 +152,8 @@ impl Advisor {
         put_latency: Duration,
         effects: &mut Effects,
     ) -> Option<PeerMessage> {
+        self.has_been_current |= is_current || view.is_local;
+        self.is_warming = !self.has_been_current && view.health == LeaderHealth::Responsive;
         let is_cut_off = view.is_partitioned || view.is_access_impaired || view.is_shedding;
         self.evict_if_partitioned(now, is_cut_off, view.is_access_impaired || view.is_drained);
         self.advise_leaving(now, view, effects);

@@ -165,3 +165,16 @@ fn drained_node_advises_groups_after_the_takeover_and_then_disconnects_those_tha
     let counts = [100, 105, 110, 120, 130, 3000, 4500].map(|time_ms| run_advisor(time_ms, LeaderHealth::Responsive));
     assert_eq!(counts, [[32, 0, 80], [0, 0, 80], [32, 0, 80], [16, 0, 80], [0, 0, 80], [0, 80, 80], [0, 0, 0]]);
 }
+
+#[test]
+fn starting_node_turns_clients_away_until_it_is_current_unless_no_leader_serves() {
+    let mut cluster = Cluster::default();
+    let (responsive, unresponsive) = (LeaderHealth::Responsive, LeaderHealth::Unresponsive);
+    let steps = [(unresponsive, false), (responsive, false), (responsive, true), (responsive, false)];
+    let placements = steps.map(|(health, is_current)| {
+        let view = LeaderView { health, ..LeaderView::default() };
+        cluster.advisors[0].run_due_work(Instant(0), &view, is_current, PUT_LATENCY, &mut Effects::default());
+        cluster.connect_client(0).1
+    });
+    assert_eq!(placements, [Placement::Stay, Placement::Leave, Placement::Stay, Placement::Stay]);
+}
