@@ -180,3 +180,25 @@ fn healthy_cluster_sends_almost_nothing_through_peers() {
     };
     check_seeds(0..4, measure_share, |per_mille| *per_mille <= 10);
 }
+
+/// An epoch with a quorum of two, which releases up to 0.3.0 wrote, needs the answers of the late bucket too.
+#[test]
+fn takeover_ends_although_one_zonal_bucket_answers_two_seconds_late() {
+    for (write_quorum, max_duration) in [(3, SECOND), (2, 10 * SECOND)] {
+        let measure_takeover = |seed: u64| {
+            let scenario = Scenario::new_healthy(seed, 3).with_zonal_policy(crate::zonal::create_policy(write_quorum));
+            let (mut simulation, leader_index) = crate::failover::start_cluster(scenario);
+            simulation.set_subset_faults(vec![SubsetFault {
+                node_indexes: vec![0, 1, 2],
+                methods: vec!["GET", "PUT", "LIST", "DELETE"],
+                path_prefixes: vec!["zones/2/"],
+                ..create_lasting_fault(0, "PUT", SubsetEffect::Delay(2 * SECOND))
+            }]);
+            simulation.run_for(Duration::from_millis(seed * 5)).unwrap();
+            let kill = NodeFault::Kill { downtime: 600 * SECOND, closes_sockets: true };
+            simulation.inject_fault(Fault::Node(Target::Node(leader_index), kill));
+            simulation.measure_write((leader_index + 1) % 3).unwrap()
+        };
+        check_seeds(0..12, measure_takeover, |duration| *duration < max_duration);
+    }
+}
