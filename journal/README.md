@@ -24,6 +24,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What each part of the failover gains](failover-gains.md)
 - [Failover limits that held on their fixed seeds only](failover-limits.md)
 - [Store requests through a peer instead of probes](store-routes.md)
+- [Failovers and changes of members under the national load](failover-at-peak.md)
 - [A takeover in one round of PUTs](parallel-takeover.md)
 - [The bytes of a takeover](takeover-bytes.md)
 - [Leaders that are slow, not dead](slow-leaders.md)
