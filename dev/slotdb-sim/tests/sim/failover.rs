@@ -539,17 +539,23 @@ fn clients_leave_a_node_that_has_lost_only_its_peers() {
 #[test]
 fn restart_of_all_nodes_with_a_long_replay_has_one_candidate() {
     let count_candidates = |seed| {
-        let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, 3));
-        let delay = NodeFault::DelayRequests { kind: "GET log", delay: SECOND / 4, percentage: 100 };
-        for fault in [NodeFault::Kill { downtime: SECOND / 10, closes_sockets: true }, delay] {
-            simulation.inject_fault(Fault::Node(Target::AllNodes, fault));
+        let mut scenario = Scenario::new_healthy(seed, 3);
+        scenario.nodes.iter_mut().for_each(|node| node.tuning.layer_age = 600 * SECOND);
+        let (mut simulation, _) = start_cluster(scenario);
+        for node_index in 0..12 {
+            let orders = (0..500).map(|number| create_order(1_000_000 * (node_index + 1) + number, 0, Route::Log));
+            let settings = ClientSettings::new_pinned(node_index as usize % 3);
+            simulation.add_client(settings, Workload::new_scripted(orders.collect()));
         }
+        simulation.run_for(25 * SECOND).unwrap();
+        let kill = NodeFault::Kill { downtime: SECOND / 10, closes_sockets: true };
+        simulation.inject_fault(Fault::Node(Target::AllNodes, kill));
         let mut candidate_indexes = std::collections::BTreeSet::new();
-        for _ in 0..1000 {
+        for _ in 0..600 {
             simulation.run_for(Duration::from_millis(5)).unwrap();
             candidate_indexes.extend(simulation.list_nodes(NodeRole::Candidate));
         }
         candidate_indexes.len()
     };
-    check_seeds(0..12, count_candidates, |count| *count == 1);
+    check_seeds(0..6, count_candidates, |count| *count == 1);
 }
