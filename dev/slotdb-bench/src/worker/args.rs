@@ -61,6 +61,11 @@ pub struct LoadArgs {
     // saturate a machine that they share with the nodes; see journal/sequencer-throughput.md.
     #[arg(long, default_value_t = 0, value_name = "MS")]
     pub timer_resolution_ms: u16,
+    /// Wake each worker at most this often, for responses too. Both waits count as latency.
+    // Off by default, since it adds about its value to every latency. Turn it on when the workers' wake-ups
+    // saturate a machine that they share with the nodes; see journal/client-cpu.md.
+    #[arg(long, default_value_t = 0, value_name = "MS")]
+    pub wake_interval_ms: u8,
     /// Run the workers only on CPUs that the nodes leave idle (Linux's SCHED_IDLE). Their wait counts as latency.
     // Off by default, since any other program on the machine then starves the workers. Turn it on near
     // saturation, where it gains about 10% of throughput; see journal/sequencer-throughput.md.

@@ -106,7 +106,7 @@ pub fn run_worker_process() -> anyhow::Result<()> {
     if let Some(core_count) = config.load.worker_cores.filter(|_| config.role == Role::Buyer) {
         process_setup::restrict_to_last_cores(core_count.into()).context("cannot apply --worker-cores")?;
     }
-    let runtime = tokio::runtime::LocalRuntime::new()?;
+    let runtime = process_setup::create_runtime(Duration::from_millis(config.load.wake_interval_ms.into()))?;
     if let Some(command_line) = config.load.worker_command.as_ref().filter(|_| config.role == Role::Buyer) {
         return runtime.block_on(external::run_external_buyer(command_line, config));
     }

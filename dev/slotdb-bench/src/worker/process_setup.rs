@@ -2,6 +2,10 @@
 
 use std::io;
 use std::process::Command;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 
 use super::LoadArgs;
 
@@ -12,6 +16,20 @@ const WORKER_NICE_LEVEL: i32 = 15;
 pub fn lower_priority() -> io::Result<()> {
     let level = rustix::process::getpriority_process(None)?;
     Ok(rustix::process::setpriority_process(None, level.max(WORKER_NICE_LEVEL))?)
+}
+
+/// A runtime that runs out of work sleeps until `wake_interval` after its last sleep, and only then waits for events.
+pub fn create_runtime(wake_interval: Duration) -> io::Result<LocalRuntime> {
+    let mut builder = Builder::new_current_thread();
+    if !wake_interval.is_zero() {
+        let next_wake = Mutex::new(Instant::now());
+        builder.on_thread_park(move || {
+            let mut next_wake = next_wake.lock().expect("only this thread locks it");
+            std::thread::sleep(next_wake.saturating_duration_since(Instant::now()));
+            *next_wake = Instant::now() + wake_interval;
+        });
+    }
+    builder.enable_all().build_local(LocalOptions::default())
 }
 
 pub fn configure_address_space(command: &mut Command, load: &LoadArgs) {
