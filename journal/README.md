@@ -121,6 +121,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What separate machines showed](multi-machine.md)
 - [Figures of release 0.3.0](figures-of-0.3.md)
 - [The national on-sale as a benchmark](national-benchmark.md)
+- [The CPU of the client and the workers](client-cpu.md)
 - [Watches and views](watches.md)
 - [The limit on separate machines](network-roofline.md)
 - [Tuning the peer](peer-slatedb.md)
