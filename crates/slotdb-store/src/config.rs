@@ -17,7 +17,7 @@ pub struct StorageConfig {
     pub disk_cache_bytes: u64,
     /// How much history stays readable, unless the database has its own setting.
     pub history_retention: Duration,
-    /// For tests: the size of a flush and of a table, so that little data gives jobs to other nodes.
+    /// For tests: the size of a flush, of a table and of the resident metadata, so that little data behaves as much does.
     pub job_bytes: Option<u32>,
 }
 

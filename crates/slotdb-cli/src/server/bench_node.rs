@@ -30,7 +30,7 @@ pub struct BenchNodeArgs {
     /// Which values go into segments. `auto` selects the large ones of a heavy load.
     #[arg(long, value_name = "VALUES")]
     segments: Option<SegmentValues>,
-    /// The size of a flush and of a table, so that little data gives jobs to other nodes.
+    /// The size of a flush, of a table and of the resident filters, so that little data behaves as much does.
     #[arg(long, value_parser = clap::value_parser!(u32).range(64..))]
     job_bytes: Option<u32>,
     /// Add this to the wall clock.
