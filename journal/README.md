@@ -73,6 +73,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Publishing checkpoints and collecting garbage without clocks](checkpoint-collection.md)
 - [Writing checkpoints and compacting tables](compaction.md)
 - [Flush and merge jobs](jobs.md)
+- [One cache across the nodes, and bounded metadata](shared-cache.md)
 - [Erasure: copies of a row outside its table](erasure.md)
 - [Seven days of history](history-archive.md)
 - [The read path](read-path.md)
