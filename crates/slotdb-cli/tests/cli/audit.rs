@@ -38,6 +38,14 @@ fn promises_hold_across_the_promotion_of_a_synchronous_mirror() {
 }
 
 #[test]
+fn promises_hold_while_the_workers_of_jobs_fail() {
+    let report =
+        check_run("--duration-s 15 --clients 8 --nodes 5 --segments --job-bytes 20000 --faults kill,pause,partition");
+    let is_remote_job = |name: &String| name == "sent_jobs" || name.starts_with("job_worker_faults");
+    assert!(report.event_counts.keys().any(is_remote_job), "no job ran on another node:\n{report}");
+}
+
+#[test]
 fn promises_hold_under_overload_through_every_interface() {
     let report = check_run(
         "--duration-s 8 --clients 4 --overload-writes 2000 --http-callers 2 --embedded --tls --backups 1 \

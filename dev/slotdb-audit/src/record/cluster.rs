@@ -22,7 +22,9 @@ pub const LIVE_PREFIX: &str = "db";
 const SECURITY_DIRECTORY_NAME: &str = "security";
 /// Keeps the end of a restored log readable.
 const RESTORED_RETENTION_MS: u64 = 3_600_000;
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// For a question to a node that may be paused.
+pub const QUERY_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub struct Cluster {
     pub emulator: Emulator,
@@ -121,14 +123,21 @@ impl Cluster {
         format!("node-{index}")
     }
 
+    /// A client of that node alone, whose calls are not recorded.
+    pub fn connect_node(&self, index: usize, timeout: Duration) -> slotdb::Result<Database> {
+        let address = self.nodes[index].lock().address.clone();
+        Database::connect_lazily([address], ConnectOptions { timeout, ..self.recorder.connect_options.clone() })
+    }
+
+    pub fn has_small_jobs(&self) -> bool {
+        self.options.job_bytes.is_some()
+    }
+
     /// The first node that answers promptly that it leads.
     pub async fn find_leader(&self) -> Option<usize> {
-        let queries = self.get_addresses().into_iter().enumerate().map(|(index, address)| {
+        let queries = (0..self.nodes.len()).map(|index| {
             Box::pin(async move {
-                let options =
-                    ConnectOptions { timeout: Duration::from_millis(100), ..self.recorder.connect_options.clone() };
-                let database = Database::connect_lazily([address], options).map_err(drop)?;
-                let status = database.get_status().await;
+                let status = self.connect_node(index, QUERY_TIMEOUT).map_err(drop)?.get_status().await;
                 status.ok().filter(|status| status.role == NodeRole::Leader).map(|_| index).ok_or(())
             })
         });
@@ -301,6 +310,9 @@ impl Cluster {
         command.arg("--cache-directory").arg(self.get_node_path(index, "cache"));
         if self.options.segments {
             command.args(["--segments", "all"]);
+        }
+        if let Some(job_bytes) = self.options.job_bytes {
+            command.args(["--job-bytes", &job_bytes.to_string()]);
         }
         if self.options.purge {
             // The search after the purge reads the whole sparse file.

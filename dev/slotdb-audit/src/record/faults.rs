@@ -1,5 +1,6 @@
-//! Independent sequences of faults, on processes, peer links, storage and zonal buckets, which may overlap.
-//! A fault selects the current leader in at least half of the cases, and ends before the next of its sequence.
+//! Independent sequences of faults, on processes, peer links, storage and zonal buckets, and of an operator's commands,
+//! which may overlap. A fault selects the current leader in at least half of the cases, unless it selects a node that
+//! runs another node's job. It ends before the next of its sequence.
 
 use std::time::Duration;
 
@@ -7,12 +8,14 @@ use clap::ValueEnum;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
+use slotdb::NodeControl;
 use slotdb_emulator::{Fault, FaultKind};
 use slotdb_testkit::Signal;
 use tokio::time::{Instant, sleep};
 
 use super::client::Recorder;
 use super::cluster::{Cluster, ZONAL_BUCKETS};
+use super::jobs;
 use crate::history::FaultWindow;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -47,17 +50,22 @@ pub enum FaultClass {
     ZoneOutage,
     /// SIGKILL and an outage of the first zonal bucket. The bucket returns empty.
     ZoneLoss,
+    /// Drains a node, and undoes that.
+    Drain,
+    /// Makes a node the leader.
+    TransferLeader,
     /// The store overwrites on a create. It breaks slotdb's assumption, so the check must fail.
     IgnoreCreateOnly,
 }
 
 use FaultClass::*;
 
-const SEQUENCES: [&[FaultClass]; 4] = [
+const SEQUENCES: [&[FaultClass]; 5] = [
     &[Kill, Kill, KillAll, Terminate, Pause, Pause, Pause, Starve, ClockOffset, DeleteCache, ZoneLoss, ZoneLoss],
     &[Partition],
     &[Outage, LostReply, LatePut, LatePut, ErrorStatus, Delay],
     &[ZoneOutage],
+    &[Drain, TransferLeader],
 ];
 
 /// Long enough for garbage collection to delete the slots that a stale node is about to use.
@@ -125,6 +133,12 @@ impl Injector<'_> {
         let leader = cluster.find_leader().await;
         let random_index = self.rng.random_range(0..cluster.get_node_count());
         let index = if self.rng.random_bool(0.5) { leader.unwrap_or(random_index) } else { random_index };
+        let worker =
+            if [Kill, Pause, Partition].contains(&class) { jobs::wait_for_worker(cluster).await } else { None };
+        if worker.is_some() {
+            self.recorder.increment_count(&format!("job_worker_faults_{class:?}").to_lowercase());
+        }
+        let index = if class == TransferLeader { random_index } else { worker.unwrap_or(index) };
         let mut description = format!("{class:?} node {index} (leader {leader:?})");
         let start_us = self.recorder.get_time_us();
         let storage_faults = self.create_storage_faults(class, index);
@@ -158,6 +172,11 @@ impl Injector<'_> {
                 sleep(duration).await;
                 cluster.set_peers_blocked(index, false)?;
             }
+            Drain => {
+                tokio::join!(self.control_node(index, NodeControl::Drain, duration), sleep(duration));
+                self.control_node(index, NodeControl::Undrain, duration).await;
+            }
+            TransferLeader => self.control_node(index, NodeControl::TakeLeadership, duration).await,
             _ => {
                 let mut fault_ids = Vec::new();
                 for fault in &storage_faults {
@@ -177,7 +196,7 @@ impl Injector<'_> {
             }
         }
         let impaired_nodes = match class {
-            DeleteCache | Partition => Vec::new(),
+            DeleteCache | Partition | Drain | TransferLeader => Vec::new(),
             _ if class == KillAll || storage_faults.iter().any(|fault| fault.client.is_none()) => {
                 (0..cluster.get_node_count()).collect()
             }
@@ -194,6 +213,14 @@ impl Injector<'_> {
             end_us,
         });
         Ok(())
+    }
+
+    /// Another fault may prevent the command, so its failure is no violation.
+    async fn control_node(&self, index: usize, control: NodeControl, timeout: Duration) {
+        let status = async { self.cluster.connect_node(index, timeout)?.control_node(control).await };
+        if status.await.is_ok_and(|status| status.is_complete) {
+            self.recorder.increment_count(&format!("completed_controls_{control:?}").to_lowercase());
+        }
     }
 
     async fn restart_node(&mut self, class: FaultClass, index: usize, downtime: Duration) -> anyhow::Result<()> {

@@ -13,6 +13,7 @@ mod external;
 mod faults;
 mod http;
 mod intent_ids;
+mod jobs;
 mod mirror;
 mod overload;
 mod purge;
@@ -79,6 +80,9 @@ pub struct RecordOptions {
     /// Put every value into a segment.
     #[arg(long)]
     pub segments: bool,
+    /// The size of flush and merge jobs, such as 20000. A kill, pause or partition then selects a node that runs one.
+    #[arg(long)]
+    pub job_bytes: Option<usize>,
     /// Writes that one client starts at once, a third into the run. Over 262,144 make it change its writer id.
     #[arg(long, default_value_t = 0)]
     pub burst_writes: usize,
@@ -357,6 +361,7 @@ async fn run_load(
     if let Err(error) = discovery::check_retired_address(cluster, &node_clients, options.seed).await {
         recorder.add_failure(format!("{error:#}"));
     }
+    jobs::record_counts(cluster, recorder).await;
     cluster.kill_nodes();
     stop.cancel();
     futures::future::join_all(clients.iter().map(|client| client.database.close())).await;
