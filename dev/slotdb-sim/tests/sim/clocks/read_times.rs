@@ -347,7 +347,9 @@ fn replace_leader_by_late_follower<const LOG_DELAY_MS: u64>(simulation: &mut Sim
 
 fn check_late_follower(on_downtime: fn(&mut Simulation)) {
     let failing_kinds = ["PUT lease", CHECKPOINT_KINDS[0], CHECKPOINT_KINDS[1]];
-    restart_after_slow_leader_with(create_scenario_at_version_4(3), &failing_kinds, on_downtime);
+    let mut scenario = create_scenario_at_version_4(3);
+    scenario.nodes.iter_mut().for_each(|node| node.tuning.version_raise_delay = 3600 * SECOND);
+    restart_after_slow_leader_with(scenario, &failing_kinds, on_downtime);
 }
 
 #[test]
@@ -363,6 +365,8 @@ fn period_without_a_reading_survives_a_failover_to_a_restarted_follower_at_versi
 #[test]
 fn period_without_a_reading_survives_a_failover_without_checkpoints_at_version_4() {
     check_late_follower(|simulation| {
+        // Release 0.4.0 keeps no such period, and its links carry none.
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::SetRelease(ClusterVersion::LATEST)));
         fail_requests(simulation, &CHECKPOINT_KINDS);
         replace_leader_without_time_lags(simulation);
     });
