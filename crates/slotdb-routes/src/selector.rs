@@ -188,7 +188,9 @@ impl RouteSelector {
                     open.attempts.retain(|other| other.id != attempt.id);
                     self.record_sample(now, request, attempt, None);
                 }
-                (outcome != Outcome::Rejected).then(|| self.get_class(request).record_failure(now));
+                // A store that limits the writes of a key throttles all the nodes that compete for it.
+                let is_refused = matches!(outcome, Outcome::Rejected | Outcome::Throttled);
+                (!is_refused).then(|| self.get_class(request).record_failure(now));
             }
             None => {}
         }

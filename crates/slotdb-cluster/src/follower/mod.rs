@@ -355,8 +355,10 @@ impl Follower {
             self.links.request_pings();
         }
         // No heartbeat reports the store's latency now. A PUT takes about as long as three GETs.
-        if self.search.is_some() && effects.store_latency.get.has_samples() {
-            timeouts.set_put_latency(effects.store_latency.get.get_hedge_delay() * 3);
+        // A starting node has so few samples that one stalled GET would be their high estimate.
+        let gets = &effects.store_latency.get;
+        if self.search.is_some() && gets.has_samples() {
+            timeouts.set_put_latency(gets.get_hedge_delay().min(gets.get_typical() * 4) * 3);
         }
         is_silent
     }

@@ -32,6 +32,8 @@ pub(super) struct LeaderEpoch {
     /// The slot of this node's first valid claim.
     pub first_claim_slot: Option<SlotNumber>,
     pub started_at: Instant,
+    /// When that claim became valid.
+    pub activated_at: Instant,
     /// When the store last completed a step of the takeover.
     progress_at: Instant,
     steps: TakeoverSteps,
@@ -63,6 +65,7 @@ impl LeaderEpoch {
             early_forwards: Vec::new(),
             first_claim_slot: None,
             started_at: now,
+            activated_at: Instant::NEVER,
             progress_at: now,
             steps: TakeoverSteps::default(),
             is_zonal: false,
@@ -142,7 +145,7 @@ impl LeaderEpoch {
             self.record_steps(now - self.started_at, event, replica);
         }
         if event == Some(EpochEvent::Active) {
-            self.early_forwards = Vec::new();
+            (self.early_forwards, self.activated_at) = (Vec::new(), self.activated_at.min(now));
             self.first_claim_slot = self.log.get_writer().map(|writer| writer.get_epoch_id().claim_slot);
             replica.discard_streamed();
         }

@@ -169,8 +169,11 @@ impl Leader {
     }
 
     /// The address of the standby if this leader should hand over now, because `is_leaving` or the standby has asked.
+    /// It first commits the writes that have waited for its own takeover.
     pub fn find_successor(&self, now: Instant, is_leaving: bool, timeouts: &Timeouts) -> Option<&str> {
-        let is_due = self.is_active() && (is_leaving || self.followers.has_standby_asked(now, timeouts));
+        let is_due = self.is_active()
+            && now - self.epoch.activated_at >= timeouts.get_store_timeout()
+            && (is_leaving || self.followers.has_standby_asked(now, timeouts));
         self.followers.find_ready_standby(now).filter(|_| is_due)
     }
 

@@ -106,7 +106,9 @@ impl Node {
         }
         let access = &mut self.own_access;
         (access.is_store_lost, access.are_tables_lost, access.is_impaired) = (is_lost, are_tables_lost, is_impaired);
-        let is_blocked = is_class_lost && !routes.has_peer_route;
+        // A new candidate has no members yet.
+        let is_new = matches!(&self.role, Role::Leader(leader) if now - leader.get_start_time() < self.timeouts.get_store_timeout());
+        let is_blocked = is_class_lost && !routes.has_peer_route && !is_new;
         if is_blocked && matches!(self.role, Role::Leader(_)) {
             // As a follower it may not send the requests that fail, and they may fail for its successor too.
             access.trusted_at = now + MIN_TENURE;

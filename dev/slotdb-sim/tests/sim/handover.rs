@@ -50,6 +50,31 @@ fn two_followers_that_ask_for_the_leadership_at_once_get_it_in_turn() {
     assert_eq!((node_indexes, simulation.get_statistics().epoch_count), (Vec::new(), 3));
 }
 
+/// With slow PUTs, two takeovers in a row would otherwise be one long stall.
+#[test]
+fn drained_candidate_commits_before_it_hands_over() {
+    let run_seed = |seed| {
+        let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, 3));
+        simulation.set_put_latency(400);
+        simulation.run_for(10 * SECOND).unwrap();
+        simulation.inject_fault(Fault::Node(
+            Target::Leaders,
+            NodeFault::Kill { downtime: 60 * SECOND, closes_sockets: true },
+        ));
+        simulation.run_for(SECOND / 20).unwrap();
+        let candidate_index = simulation.list_nodes(NodeRole::Candidate)[0];
+        simulation.control_node(candidate_index, NodeControl::Drain).unwrap();
+        let mut step_count = 0;
+        for _ in 0..300 {
+            simulation.run_for(Duration::from_millis(10)).unwrap();
+            step_count += u32::from(simulation.list_nodes(NodeRole::Leader) == [candidate_index]);
+        }
+        assert_eq!(simulation.get_statistics().epoch_count, 3, "seed {seed}");
+        Duration::from_millis(10) * step_count
+    };
+    check_seeds(0..4, run_seed, |tenure| *tenure >= Duration::from_millis(400));
+}
+
 #[test]
 fn drained_leader_loses_its_clients_and_leads_again_only_if_no_other_node_is_left() {
     for seed in 0..10 {
