@@ -44,3 +44,29 @@ The clients then reconnect during the fences, which is the likely reason that th
 | After a restart of all nodes, the others leave the former leader a store timeout | It took over without the lease 18 ms before the lease's winner, who deposed it. That cost 0.4 s |
 | An outage of every route ends a detour | At the end of the outage the leader seemed degraded beside a peer's old samples, and handed over |
 | The checkpoint and the lease are read beside the start-up probe | They followed it |
+
+## After the changes
+
+One run each, so differences under about 40 ms are noise. No change was timed by itself.
+
+| Fault | Slowest hold | Remark |
+|---|---|---|
+| `drain-leader` | 152, 165, 98 | A second run before the changes had 171, 111, 142. The groups show no clear gain at this scale |
+| `kill-leader` | 173, 192, 245 | Nothing on this path has changed |
+| `replace-nodes`, 3 to 9 to 6 nodes | 300, and no failed request | The target is 200. The handover's fences took 138 ms, beside a GET that the store throttled. At scale 0.05 with a debug build: 164 |
+| `kill-all` | Usual latency 3.2 s after the kill; 7,690 reads failed | One takeover instead of two, and writes resumed 1.3 s after the start instead of 1.7. All three nodes replay the same slots, which takes 1.1 s at the bucket's limit of GETs |
+| `pause-leader` at the brief's load on `brief` | 199, 180, 188, 184, 183, 170 | The bound of the median is 180. Silence 57, fences 84, the floor 18, and 25 for the hold's age |
+
+## A late zonal bucket
+
+The report was a takeover that did not end beside a zonal bucket that answered 2 s late. In the simulation it takes 0.16 to 0.22 s with today's quorum, and 2.1 to 2.2 s with the quorum of two of release 0.3.0. Real processes were not tried.
+
+## The profile `slow`
+
+Five audits at a time shared four cores with compilers, so the nodes' tolerances reached 0.4 to 1 s. Of 11 runs, 4 stalled for 6.5 to 9.8 s. Each had a restart or a loss of all nodes, then 1.4 to 8 s of the lease rule, and then a takeover of 1.1 to 2.5 s.
+
+| Seeds | Seen in the logs | Change |
+|---|---|---|
+| 95006, 95009 | The new leader was drained, and handed over 20 ms after its takeover at most | It first leads for a store timeout |
+| 95016 | The lease's winner was deposed as blocked after 90 ms. It had no member yet, and probably counted its throttled PUTs of the abort list | A throttled PUT is no failure, and a candidate is not blocked in its first store timeout |
+| 95006, 95016 | The lease rule took 7 and 8 s. The cause is a guess: with under ten samples, the slowest GET sets the timeouts | That estimate is at most four medians |
