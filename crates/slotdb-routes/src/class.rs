@@ -145,22 +145,16 @@ impl ClassState {
     /// An outage of every route ends the detour. The peer's samples are from before it, and the direct ones are not.
     pub fn record_failure(&mut self, now: Instant) {
         self.silence.record_failure();
-        if self.has_outage(now) {
+        if self.silence.get_duration(now) >= FAILURE_RETENTION {
             self.peers.clear();
             self.detour = None;
         }
     }
 
-    fn has_outage(&self, now: Instant) -> bool {
-        self.silence.get_duration(now) >= FAILURE_RETENTION
-    }
-
     /// Takes `cost` repeats from the budget, if it has them.
     pub fn try_spend_budget(&mut self, now: Instant, cost: f64) -> bool {
         let (spent, updated_at) = self.spent_budget;
-        // In an outage every route has been tried, and the callers' own repeats go round them.
-        let seconds_per_repeat = if self.has_outage(now) { FAILURE_RETENTION.as_secs_f64() } else { 1.0 };
-        let spent = (spent - (now - updated_at).as_secs_f64() / seconds_per_repeat).max(0.0);
+        let spent = (spent - (now - updated_at).as_secs_f64()).max(0.0);
         let is_allowed = spent + cost.min(BUDGET_CAPACITY) <= BUDGET_CAPACITY;
         self.spent_budget = (if is_allowed { spent + cost } else { spent }, now);
         is_allowed

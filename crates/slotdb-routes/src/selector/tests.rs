@@ -34,16 +34,6 @@ fn failure_on_every_route_counts_only_against_the_first() {
     assert!(selector.classes.values().all(|class| class.peers.is_empty()));
 }
 
-#[test]
-fn class_without_any_answer_gains_one_repeat_in_four_seconds() {
-    let mut selector = create_selector();
-    let mut count_repeats = |tenths: std::ops::Range<u64>| -> usize {
-        tenths.map(|tenth| run_read(&mut selector, Instant(tenth * 100_000), tenth, |_| Outcome::Failed)).sum()
-    };
-    assert!(count_repeats(0..100) >= 32);
-    assert_eq!(count_repeats(100..500), 10);
-}
-
 /// Only one request is repeated, as the oldest slot of a full window is.
 #[test]
 fn outage_of_every_route_ends_a_detour() {
