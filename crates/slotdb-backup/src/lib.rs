@@ -31,6 +31,6 @@ pub use mirror::{
     reserve_mirror, seed_mirror,
 };
 pub use restore::{cut_over_database, restore_database};
-pub use seal::{check_sealable, seal_database, validate_seal};
+pub use seal::{check_sealable, seal_and_read_catalog, seal_database, validate_seal};
 pub use slotdb_format::log::LogPoint;
 pub use verify::{VerifyReport, verify_database};

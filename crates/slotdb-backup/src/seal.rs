@@ -3,17 +3,19 @@
 //! The sealer is a candidate that writes a seal instead of a claim. The takeover rule then keeps the old leader
 //! from committing, and makes every later candidate read the seal. See `journal/database-identity.md`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use slotdb_checkpoint::{CheckpointBucket, StorageError, read_floor, read_newest, require_floor};
+use slotdb_checkpoint::{CheckpointBucket, CheckpointRecord, StorageError, read_floor, read_newest, require_floor};
 use slotdb_format::codec::FORMAT_VERSION;
 use slotdb_format::ids::{Position, SlotNumber};
 use slotdb_format::log::{DatabaseSeal, LogCursor, Slot};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::abort_list::create_closing_request;
-use slotdb_history::{UncopiedBatches, read_complete_below};
+use slotdb_history::{UncopiedBatches, apply_catalog_effects, read_complete_below};
 use slotdb_log::LogTail;
+use slotdb_txn::Catalog;
 
 use crate::fallback::find_readable_checkpoint;
 use crate::fencing::{claim_regional_epoch, execute_request, fence_log};
@@ -35,13 +37,21 @@ pub async fn seal_database(
     client: &ObjectClient,
     seal: &DatabaseSeal,
 ) -> Result<(DatabaseSeal, Position), StorageError> {
+    seal_and_read_catalog(client, seal).await.map(|(seal, position, _)| (seal, position))
+}
+
+/// As [`seal_database`], and also returns the catalog at the end of the log.
+pub async fn seal_and_read_catalog(
+    client: &ObjectClient,
+    seal: &DatabaseSeal,
+) -> Result<(DatabaseSeal, Position, Arc<Catalog>), StorageError> {
     validate_seal(seal)?;
     // A database that cannot be read is left unchanged.
     check_sealable(client).await?;
     close_direct_path(client).await?;
     for _ in 0..MAX_ATTEMPTS {
         // A seal counts once a reader has verified it, since a late one may be a stray below the floor.
-        let mut tail = tokio::select! {
+        let (mut tail, catalog) = tokio::select! {
             result = read_log(client, |_| false) => result?,
             result = stop_leader(client) => {
                 result?;
@@ -49,7 +59,7 @@ pub async fn seal_database(
             }
         };
         if let Some((_, seal)) = tail.get_seal() {
-            return Ok((seal.clone(), tail.get_cursor().head.position));
+            return Ok((seal.clone(), tail.get_cursor().head.position, catalog));
         }
         // A seal carries no batches, so only an epoch without zonal buckets can precede it.
         if is_live_epoch_zonal(&tail) && !claim_regional_epoch(client, &mut tail).await? {
@@ -165,23 +175,27 @@ pub(crate) async fn read_tail(
     client: &ObjectClient,
     is_sufficient: impl Fn(LogCursor) -> bool,
 ) -> Result<LogTail, StorageError> {
-    tokio::select! {
+    let result = tokio::select! {
         result = read_log(client, |_| false) => result,
         goal = find_log_goal(client.clone()) => {
             read_log(client, |cursor| is_sufficient(cursor) || cursor.head.position >= goal).await
         }
-    }
+    };
+    result.map(|(tail, _)| tail)
 }
 
 /// Reads to the end, or until `is_done`. Starts again from a later checkpoint if the floor overtakes it.
-async fn read_log(client: &ObjectClient, is_done: impl Fn(LogCursor) -> bool) -> Result<LogTail, StorageError> {
+async fn read_log(
+    client: &ObjectClient,
+    is_done: impl Fn(LogCursor) -> bool,
+) -> Result<(LogTail, Arc<Catalog>), StorageError> {
     loop {
-        let cursor = find_readable_checkpoint(client, None).await?.record.cursor;
+        let CheckpointRecord { cursor, mut catalog, .. } = find_readable_checkpoint(client, None).await?.record;
         let mut scanner = LogScanner::new(client.clone(), cursor, UncopiedBatches::Ignore);
         loop {
             match if is_done(scanner.get_cursor()) { Ok(None) } else { scanner.read_batch().await } {
-                Ok(Some(_)) => {}
-                Ok(None) => return Ok(scanner.into_tail()),
+                Ok(Some(batch)) => apply_catalog_effects(&mut catalog, &batch.batch),
+                Ok(None) => return Ok((scanner.into_tail(), catalog)),
                 Err(StorageError::NotRetained { .. }) => break,
                 Err(error) => return Err(error),
             }

@@ -1,13 +1,18 @@
 //! `slotdb seal`.
 
+use std::pin::pin;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
+use futures::FutureExt;
+use futures::future::FusedFuture;
 use serde::Serialize;
 use slotdb::Position;
 use slotdb::model::MirrorSetting;
 use slotdb_backup::{PrefixKind, classify_prefix};
-use slotdb_backup::{check_sealable, complete_mirror, drain_inbox, read_mirror_setting, seal_database, validate_seal};
+use slotdb_backup::{
+    check_sealable, complete_mirror, drain_inbox, read_mirror_setting, seal_and_read_catalog, validate_seal,
+};
 use slotdb_format::log::DatabaseSeal;
 use slotdb_store::{ObjectClient, StorageError};
 
@@ -42,9 +47,7 @@ pub async fn run_seal(args: SealArgs, source: &Source, printer: &mut Printer) ->
     validate_seal(&DatabaseSeal { successor: args.successor.clone() })?;
     let is_sealed = check_sealable(&source.client).await?.is_some();
     let seal = async {
-        // A seal needs only the end of the log, so it must work on a database whose checkpoint is damaged.
-        let has_mirror = read_mirror_setting(&source.client).await.is_ok_and(|setting| setting.is_some());
-        if has_mirror && !is_sealed && !drain_inbox(&source.client).await? {
+        if !is_sealed && !drain_inbox_for_mirror(&source.client).await? {
             eprintln!(
                 "warning: no leader has logged the stored inserts, so the mirror lacks them; `slotdb lost-writes` lists them after a promotion"
             );
@@ -52,11 +55,11 @@ pub async fn run_seal(args: SealArgs, source: &Source, printer: &mut Printer) ->
         seal_source(source, args.successor.clone()).await
     };
     // Any later storage error can follow a write that has landed.
-    let last_position = seal.await.map_err(|error| match error.is::<StorageError>() {
+    let (last_position, setting) = seal.await.map_err(|error| match error.is::<StorageError>() {
         true => Incomplete::new(&error, "the database may be sealed; run the command again").into(),
         false => error,
     })?;
-    copy_rest_to_mirror(&args.access, source, last_position).await.map_err(|error| {
+    copy_rest_to_mirror(&args.access, source, last_position, setting).await.map_err(|error| {
         Incomplete::new(
             &error,
             "the database is sealed, but its mirror may lack writes; run the command again before a promotion",
@@ -68,19 +71,26 @@ pub async fn run_seal(args: SealArgs, source: &Source, printer: &mut Printer) ->
     Ok(ExitCode::SUCCESS)
 }
 
+/// Returns whether no mirror lacks a stored insert. A busy log can take longer to read than its inbox to drain.
+async fn drain_inbox_for_mirror(client: &ObjectClient) -> Result<bool, StorageError> {
+    // A seal needs only the end of the log, so it must work on a database whose checkpoint is damaged.
+    let mut lacks_mirror = pin!(read_mirror_setting(client).map(|result| !matches!(result, Ok(Some(_)))).fuse());
+    tokio::select! {
+        true = &mut lacks_mirror => Ok(true),
+        result = drain_inbox(client) => match result {
+            Ok(false) | Err(_) if !lacks_mirror.is_terminated() && (&mut lacks_mirror).await => Ok(true),
+            result => result,
+        },
+    }
+}
+
 /// The nodes stop copying at the seal.
 async fn copy_rest_to_mirror(
     access: &MirrorAccessArgs,
     source: &Source,
     last_position: Position,
+    setting: Option<MirrorSetting>,
 ) -> anyhow::Result<()> {
-    let setting = match read_mirror_setting(&source.client).await {
-        Err(error @ (StorageError::Damaged { .. } | StorageError::Missing { .. })) => {
-            eprintln!("warning: cannot tell whether the database has a mirror: {error}");
-            None
-        }
-        result => result?,
-    };
     let Some(MirrorSetting { url, mirror_id, .. }) = setting else { return Ok(()) };
     let mirror = access.open_bucket(&source.args.to_options(), &url)?;
     mirror.select_checksum().await.with_context(|| format!("cannot write to {url}"))?;
@@ -105,12 +115,15 @@ pub(super) async fn confirm_seal(confirmation: &ConfirmationArgs, source: &Sourc
     confirmation.require_confirmation(&prompt).await
 }
 
-/// Returns the last position of the log. Succeeds again for the same `successor`.
-pub(super) async fn seal_source(source: &Source, successor: Option<String>) -> anyhow::Result<Position> {
+/// Returns the last position of the log, and the database's mirror. Succeeds again for the same `successor`.
+pub(super) async fn seal_source(
+    source: &Source,
+    successor: Option<String>,
+) -> anyhow::Result<(Position, Option<MirrorSetting>)> {
     // The confirmation or a copy may have taken any time.
     require_database(&source.bucket, source.database_id).await?;
     let requested_seal = DatabaseSeal { successor };
-    let (seal, last_position) = seal_database(&source.client, &requested_seal).await?;
+    let (seal, last_position, catalog) = seal_and_read_catalog(&source.client, &requested_seal).await?;
     ensure!(seal == requested_seal, "the earlier seal of {} cannot be changed: {seal}", source.args.bucket);
-    Ok(last_position)
+    Ok((last_position, catalog.find_mirror(source.database_id.unwrap_or_default()).cloned()))
 }
