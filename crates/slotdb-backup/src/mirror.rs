@@ -50,7 +50,8 @@ pub async fn reserve_mirror(
     }
     match third_bucket {
         _ if stored != expected => {}
-        Some((_, client)) if create_witness(client, &expected).await? != expected => {}
+        Some((_, client))
+            if (Witness { revoked_revision: 0, ..create_witness(client, &expected).await? }) != expected => {}
         _ => return Ok(expected.mirror_id),
     }
     Err(create_not_empty_error(&ObjectName::Witness.to_string()))

@@ -234,6 +234,10 @@ pub enum PlantedBug {
     ConfirmInsertWithSynchronousMirror,
     /// A promotion counts as lossless in every mode.
     PromoteAsynchronousAsLossless,
+    /// A leader stops waiting for a silent mirror before the witness has recorded that.
+    LeaveSynchronousModeWithoutWitness,
+    /// A promoter ignores that record.
+    PromoteRevokedAsLossless,
     /// A node serves after its start or a pause without having read the witness.
     ServeBeforeWitnessRead,
     /// A batch counts as mirrored once its slot has started.

@@ -14,4 +14,4 @@ pub use epoch::MirrorBucket;
 pub use history::{create_seed_cursor, draw_start_position, restart_history};
 pub use promotion::{Promoter, Promotion, find_promotion};
 pub use source::BatchQueue;
-pub use witness::{check_witness, create_witness, detach_mirror, read_witness};
+pub use witness::{check_witness, create_witness, detach_mirror, read_witness, revoke_settings};

@@ -24,7 +24,7 @@ use slotdb_txn::Catalog;
 use crate::epoch::{MirrorBucket, MirrorEpoch, TakeoverResult, read_log};
 use crate::history::{draw_start_position, restart_history};
 use crate::source::{BatchQueue, BatchSource};
-use crate::witness::{raise_witness, read_witness, record_lossless_fork};
+use crate::witness::{raise_status, read_witness, update_witness};
 
 /// A longer tail of the log is read twice.
 const MAX_QUEUED_BYTES: usize = 1 << 30;
@@ -135,8 +135,7 @@ where
     }
 
     fn require_accepted_loss(&self) -> Result<(), StorageError> {
-        let problem =
-            "the mirror is not synchronous, so a promotion loses the writes that it lacks; pass --accept-loss";
+        let problem = "the mirror is not synchronous, or its primary has stopped waiting for it, so a promotion loses the writes that it lacks; pass --accept-loss";
         self.accepts_loss.then_some(()).ok_or_else(|| StorageError::InvalidArgument(problem.to_owned()))
     }
 
@@ -145,14 +144,24 @@ where
         (NodeId(high << 64 | low), mode, SlotPolicy { window: 1, ..SlotPolicy::default() })
     }
 
-    async fn raise_witnesses(&self) -> Result<(), StorageError> {
+    /// Returns the revoked revision, which is final from then on. Unless loss is accepted, it changes nothing if a promotion
+    /// with `catalog` could lose a write.
+    async fn raise_witnesses(&self, catalog: &Catalog) -> Result<u64, StorageError> {
+        let raise = |witness: &Witness| {
+            if witness.status == WitnessStatus::Attached && !is_synchronous(catalog, witness.revoked_revision) {
+                self.require_accepted_loss()?;
+            }
+            raise_status(witness, WitnessStatus::Promoted)
+        };
         let third_bucket = self.third_bucket.filter(|_| !is_planted(PlantedBug::PromoteWithoutThirdWitness));
+        let mut revoked_revision = 0;
         for bucket in third_bucket.into_iter().chain([self.mirror]) {
             if !is_planted(PlantedBug::PromoteWithoutWitness) {
-                raise_witness(bucket, self.mirror_id, WitnessStatus::Promoted).await?;
+                revoked_revision =
+                    update_witness(bucket, self.mirror_id, raise).await?.revoked_revision.max(revoked_revision);
             }
         }
-        Ok(())
+        Ok(revoked_revision)
     }
 
     /// Reads the log after `record`, and ends it unless another process has. If that has also continued it, the cursor is in
@@ -164,29 +173,33 @@ where
             apply_catalog_effects(&mut catalog.lock(), &batch.batch);
             queue.push_batch(batch);
         };
-        let is_lossless = || is_synchronous(&catalog.lock());
         let reading = read_log(self.mirror, record.cursor, on_batch);
-        let tail = match self.accepts_loss {
-            true => futures::try_join!(reading, self.raise_witnesses())?.0,
-            false => reading.await?,
+        let (tail, revoked_revision) = match self.accepts_loss {
+            true => futures::try_join!(reading, self.raise_witnesses(&record.catalog))?,
+            false => {
+                let tail = reading.await?;
+                if tail.is_none() {
+                    return Ok(None);
+                }
+                let catalog = catalog.lock().clone();
+                (tail, self.raise_witnesses(&catalog).await?)
+            }
         };
         let Some(tail) = tail else { return Ok(None) };
-        if !self.accepts_loss && tail.get_cursor().get_role().mode == EpochMode::Copy {
-            is_lossless().then_some(()).map_or_else(|| self.require_accepted_loss(), Ok)?;
-            self.raise_witnesses().await?;
-        }
         let claim = self.create_claim(EpochMode::Promoting);
         let cursor = match MirrorEpoch::take_over(self.mirror.clone(), tail, claim, on_batch).await? {
             TakeoverResult::Active(epoch) => epoch.get_read_cursor(),
             TakeoverResult::Refused(cursor) => cursor,
         };
-        let is_lossless = is_lossless();
+        let is_lossless = is_synchronous(&catalog.lock(), revoked_revision);
         Ok((cursor.get_role().mode != EpochMode::Copy).then_some(Fork { cursor, is_lossless, queue }))
     }
 
     /// Makes the log after `fork` that of a primary, whose nodes then elect a leader. Returns whether it is one.
     async fn continue_log(&mut self, fork: LogCursor) -> Result<bool, StorageError> {
-        let recording = record_lossless_fork(self.mirror, fork.head.position);
+        let record_fork =
+            |witness: &Witness| Ok(Witness { lossless_fork: Some(fork.head.position), ..witness.clone() });
+        let recording = update_witness(self.mirror, self.mirror_id, record_fork);
         let Some(tail) = futures::try_join!(read_log(self.mirror, fork, drop), recording)?.0 else { return Ok(false) };
         if tail.get_cursor().get_role().mode == EpochMode::Async {
             return Ok(true);
@@ -197,8 +210,9 @@ where
     }
 }
 
-fn is_synchronous(catalog: &Catalog) -> bool {
-    catalog.get_mirror().is_some_and(|setting| setting.mode == MirrorMode::Sync)
+fn is_synchronous(catalog: &Catalog, revoked_revision: u64) -> bool {
+    let revoked_revision = if is_planted(PlantedBug::PromoteRevokedAsLossless) { 0 } else { revoked_revision };
+    catalog.get_mirror().is_some_and(|setting| setting.mode == MirrorMode::Sync && setting.revision > revoked_revision)
         || is_planted(PlantedBug::PromoteAsynchronousAsLossless)
 }
 

@@ -1,6 +1,6 @@
 //! Reads and raises the witness.
 use slotdb_checkpoint::{CheckpointBucket, StorageError};
-use slotdb_format::ids::{DatabaseId, Position};
+use slotdb_format::ids::DatabaseId;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::witness::{Witness, WitnessReading, WitnessStatus};
@@ -49,54 +49,59 @@ pub async fn create_witness(bucket: &impl CheckpointBucket, witness: &Witness) -
 /// Records that the mirror `mirror_id` must not be promoted. Fails if it has been. `bucket` is the third bucket if the
 /// mirror has one.
 pub async fn detach_mirror(bucket: &impl CheckpointBucket, mirror_id: DatabaseId) -> Result<(), StorageError> {
-    raise_witness(bucket, mirror_id, WitnessStatus::Detached).await.map(drop)
+    update_witness(bucket, mirror_id, |witness| raise_status(witness, WitnessStatus::Detached)).await.map(drop)
 }
 
-/// Records in the promoted witness of `mirror` that its log continues from `fork_position`.
-pub(crate) async fn record_lossless_fork(
-    mirror: &impl CheckpointBucket,
-    fork_position: Position,
-) -> Result<(), StorageError> {
-    let (path, mut put_result) = (ObjectName::Witness.to_string(), None);
-    loop {
-        let (witness, version) = read_witness(mirror).await?.ok_or(StorageError::Missing { path: path.clone() })?;
-        if witness.lossless_fork.is_some() {
-            return Ok(());
-        }
-        put_result.take().transpose()?;
-        let witness = Witness { lossless_fork: Some(fork_position), ..witness };
-        put_result = Some(mirror.put_object(&path, witness.encode(), PutCondition::IfMatch(version)).await);
-    }
-}
-
-/// Changes the status from `Attached` to `status`, unless it has that.
-pub(crate) async fn raise_witness(
-    mirror: &impl CheckpointBucket,
+/// Records in the witness of `third_bucket` that no setting up to `revision` makes a promotion lossless. Fails if the mirror
+/// has been promoted or removed.
+pub async fn revoke_settings(
+    third_bucket: &impl CheckpointBucket,
     mirror_id: DatabaseId,
-    status: WitnessStatus,
+    revision: u64,
+) -> Result<(), StorageError> {
+    let revoke = |witness: &Witness| {
+        let revoked_revision = witness.revoked_revision.max(revision);
+        raise_status(&Witness { revoked_revision, ..witness.clone() }, WitnessStatus::Attached)
+    };
+    update_witness(third_bucket, mirror_id, revoke).await.map(drop)
+}
+
+/// `witness` with `status`. Fails unless it is `Attached` or has that.
+pub(crate) fn raise_status(witness: &Witness, status: WitnessStatus) -> Result<Witness, StorageError> {
+    let problem = match witness.status {
+        current if current == status || current == WitnessStatus::Attached => {
+            return Ok(Witness { status, ..witness.clone() });
+        }
+        WitnessStatus::Promoted => "the mirror has been promoted",
+        _ => "the mirror has been removed from its primary; `slotdb restore` makes a database from it",
+    };
+    Err(StorageError::InvalidArgument(problem.to_owned()))
+}
+
+/// Replaces the witness of the mirror `mirror_id` by the result of `update`, until that changes nothing. Returns the last.
+pub(crate) async fn update_witness(
+    bucket: &impl CheckpointBucket,
+    mirror_id: DatabaseId,
+    update: impl Fn(&Witness) -> Result<Witness, StorageError>,
 ) -> Result<Witness, StorageError> {
-    let mut put_result = None;
+    let mut last_attempt = None;
     loop {
-        let found = read_witness(mirror).await?.filter(|(witness, _)| witness.mirror_id == mirror_id);
-        let problem = match found {
-            Some((witness, _)) if witness.status == status => return Ok(witness),
-            Some((witness @ Witness { status: WitnessStatus::Attached, .. }, version)) => {
-                // No other process has changed the witness, so the store has rejected the last attempt.
-                put_result.take().transpose()?;
-                let raised = Witness { status, ..witness };
-                let condition = if is_planted(PlantedBug::WitnessOverwritten) {
-                    PutCondition::Overwrite
-                } else {
-                    PutCondition::IfMatch(version)
-                };
-                put_result =
-                    Some(mirror.put_object(&ObjectName::Witness.to_string(), raised.encode(), condition).await);
-                continue;
-            }
-            Some((Witness { status: WitnessStatus::Promoted, .. }, _)) => "the mirror has been promoted",
-            Some(_) => "the mirror has been removed from its primary; `slotdb restore` makes a database from it",
-            None => "the prefix has no witness of that mirror",
+        let Some((witness, version)) =
+            read_witness(bucket).await?.filter(|(witness, _)| witness.mirror_id == mirror_id)
+        else {
+            return Err(StorageError::InvalidArgument("the prefix has no witness of that mirror".to_owned()));
         };
-        return Err(StorageError::InvalidArgument(problem.to_owned()));
+        let updated = update(&witness)?;
+        if updated == witness {
+            return Ok(witness);
+        }
+        // If no other process has changed the witness, the store has rejected the last attempt.
+        last_attempt.take().filter(|(replaced, _)| *replaced == witness).map_or(Ok(()), |(_, result)| result)?;
+        let condition = match is_planted(PlantedBug::WitnessOverwritten) {
+            true => PutCondition::Overwrite,
+            false => PutCondition::IfMatch(version),
+        };
+        last_attempt =
+            Some((witness, bucket.put_object(&ObjectName::Witness.to_string(), updated.encode(), condition).await));
     }
 }

@@ -1,7 +1,7 @@
 //! Connects a node of a primary to the bucket of its mirror.
 use std::sync::Arc;
 
-use slotdb_backup::seal_database;
+use slotdb_backup::{promote_database, seal_database};
 use slotdb_cluster::{Input, MirrorInput, MirrorOutput};
 use slotdb_format::ids::{DatabaseId, NodeId, Position};
 use slotdb_format::log::{DatabaseSeal, LogCursor};
@@ -9,7 +9,7 @@ use slotdb_format::model::{MirrorSetting, MirrorStatus, QueryResult, ReadRespons
 use slotdb_format::stored::lease::RENEWAL_INTERVAL;
 use slotdb_format::stored::witness::{WitnessLocation, WitnessReading};
 use slotdb_format::wire::MirrorProgress;
-use slotdb_mirror::{BatchQueue, CopyTask, check_witness, run_copy};
+use slotdb_mirror::{BatchQueue, CopyTask, Promotion, check_witness, revoke_settings, run_copy};
 use slotdb_store::{Bucket, ObjectClient, SegmentFetcher, start_threads};
 use tokio::sync::OnceCell;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -69,6 +69,29 @@ impl MirrorTasks {
             MirrorOutput::Copy { batches, sent_at } => self.get_queue().push_batches(batches, sent_at),
             MirrorOutput::Probe { sent_at } => self.get_queue().request_probe(sent_at),
             MirrorOutput::AcceptDatabases(ids) => *context.identity.accepted_ids.lock() = ids,
+            MirrorOutput::Revoke(setting) => {
+                let (mirror_id, revision, client) = (setting.mirror_id, setting.revision, self.get_client(setting));
+                context.spawn_task(runtime, async move {
+                    let revoke = async {
+                        let third_bucket = client.open_for_writes(&task_context, WitnessLocation::ThirdBucket).await?;
+                        revoke_settings(third_bucket, mirror_id, revision).await.map_err(|error| error.to_string())
+                    };
+                    match revoke.await {
+                        Ok(()) => send_input(&task_context, MirrorInput::Revoked { mirror_id, revision }),
+                        Err(error) => tracing::warn!(error, "cannot stop waiting for the mirror"),
+                    }
+                });
+            }
+            MirrorOutput::Promote(setting) => {
+                let client = self.get_client(setting);
+                context.spawn_task(runtime, async move {
+                    match promote_own_mirror(&task_context, &client).await {
+                        Ok(Promotion { fork_position, .. }) => tracing::warn!(%fork_position, "promoted the mirror"),
+                        Err(error) => tracing::warn!(error, "cannot promote the mirror, whose primary is silent"),
+                    }
+                    send_input(&task_context, MirrorInput::PromotionEnded);
+                });
+            }
             MirrorOutput::StopCopy => self.copy = None,
             MirrorOutput::SealLog(seal) => context.spawn_task(runtime, seal_log(task_context, seal)),
         }
@@ -85,6 +108,15 @@ impl MirrorTasks {
 }
 
 impl MirrorClient {
+    async fn open_for_writes(
+        &self,
+        context: &Arc<Context>,
+        location: WitnessLocation,
+    ) -> Result<&ObjectClient, String> {
+        let (bucket, client) = self.open_bucket(context, location).await?;
+        bucket.select_checksum().await.map(|_| client).map_err(|error| error.to_string())
+    }
+
     async fn open_bucket(
         &self,
         context: &Arc<Context>,
@@ -109,6 +141,13 @@ impl MirrorClient {
     }
 }
 
+async fn promote_own_mirror(context: &Arc<Context>, client: &MirrorClient) -> Result<Promotion, String> {
+    let third_bucket = client.open_for_writes(context, WitnessLocation::ThirdBucket).await?;
+    let mirror = ObjectClient::from_bucket(&context.options.bucket);
+    let promotion = promote_database((&mirror, Some(third_bucket)), context.identity.database_id, false);
+    promotion.await.map_err(|error| error.to_string())
+}
+
 fn send_input(context: &Context, input: MirrorInput) {
     context.inputs.push_completion(Event::Input(Input::Mirror(Box::new(input))));
 }
@@ -122,8 +161,7 @@ async fn copy_log(
     let (mirror_id, on_progress) =
         (client.setting.mirror_id, |progress| send_input(&context, MirrorInput::Progress(Box::new(progress))));
     let open = async || {
-        let (bucket, mirror) = client.open_bucket(&context, WitnessLocation::Mirror).await?;
-        bucket.select_checksum().await.map_err(|error| error.to_string())?;
+        let mirror = client.open_for_writes(&context, WitnessLocation::Mirror).await?;
         start_threads("mirror").map(|spawner| (mirror.clone(), spawner)).map_err(|error| error.to_string())
     };
     let (mirror, spawner) = loop {

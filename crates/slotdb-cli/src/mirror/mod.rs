@@ -53,7 +53,8 @@ pub struct AddArgs {
 #[group(required = true, multiple = false)]
 pub struct SetArgs {
     /// With sync, every answer waits until the mirror has what it reveals, so a promotion loses nothing. An outage of the
-    /// mirror then stops reads and writes.
+    /// mirror then stops reads and writes. With automatic, which needs a witness in a third bucket, the primary stops waiting
+    /// for a silent mirror, and the mirror's nodes promote it if the primary is silent.
     #[arg(long)]
     mode: Option<ModeName>,
     /// Accept no write while the mirror lacks a commit of this age, such as 5s. An outage of the mirror then stops writes.
@@ -64,10 +65,11 @@ pub struct SetArgs {
     no_max_lag: bool,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum ModeName {
     Async,
     Sync,
+    Automatic,
 }
 
 #[derive(clap::Args)]
@@ -189,29 +191,35 @@ async fn wait_for_catch_up(database: &Database, position: slotdb::Position) -> a
 }
 
 /// Each entry waits until the mirror has the one before, which also shows that the mirror follows.
-async fn set_mode(mode: MirrorMode, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+async fn set_mode(name: ModeName, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    let (mode, is_automatic) =
+        (if name == ModeName::Async { MirrorMode::Async } else { MirrorMode::Sync }, name == ModeName::Automatic);
     loop {
         let current = require_mirror(database).await?.setting;
+        MirrorSetting { is_automatic, ..current.clone() }.validate()?;
         let position = database.query(Query::Tables).await.context("cannot change the mode")?.position;
-        wait_for_catch_up(database, position)
-            .await
-            .context("cannot change the mode while the mirror does not follow")?;
-        if current.mode == mode {
-            printer.print_item(&json!({ "mode": mode, "position": position }), |_| status::describe_mode(mode))?;
+        // An asynchronous primary needs no mirror to stop its leader from changing the mode.
+        if (current.mode, mode) != (MirrorMode::Async, MirrorMode::Async) {
+            let catch_up = wait_for_catch_up(database, position);
+            catch_up.await.context("cannot change the mode while the mirror does not follow")?;
+        }
+        if (current.mode, current.is_automatic) == (mode, is_automatic) {
+            let result = json!({ "mode": mode, "is_automatic": is_automatic, "position": position });
+            printer.print_item(&result, |_| status::describe_mode(&current))?;
             return Ok(ExitCode::SUCCESS);
         }
-        let mode = if current.mode == MirrorMode::Transition { mode } else { MirrorMode::Transition };
-        database
-            .set_mirror(current.mirror_id, false, Some(MirrorSetting { mode, ..current.to_next_revision() }))
-            .await?;
+        let next_mode =
+            if [mode, MirrorMode::Transition].contains(&current.mode) { mode } else { MirrorMode::Transition };
+        // The leader would compete with this command for the steps.
+        let is_automatic = is_automatic && next_mode == mode;
+        let setting = MirrorSetting { mode: next_mode, is_automatic, ..current.to_next_revision() };
+        database.set_mirror(current.mirror_id, false, Some(setting)).await?;
     }
 }
 
 async fn change_setting(args: SetArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
-    match args.mode {
-        Some(ModeName::Async) => return set_mode(MirrorMode::Async, database, printer).await,
-        Some(ModeName::Sync) => return set_mode(MirrorMode::Sync, database, printer).await,
-        None => {}
+    if let Some(name) = args.mode {
+        return set_mode(name, database, printer).await;
     }
     let max_lag_ms = args.max_lag.map(slotdb_format::time::convert_to_ms);
     let setting = MirrorSetting { max_lag_ms, ..require_mirror(database).await?.setting.to_next_revision() };

@@ -3,7 +3,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::ensure;
-use slotdb::model::{MirrorMode, MirrorStatus, PrimaryStatus};
+use slotdb::model::{MirrorMode, MirrorSetting, MirrorStatus, PrimaryStatus};
 use slotdb::{Database, Position};
 use slotdb_format::stored::lease::RENEWAL_INTERVAL;
 use slotdb_store::RETRY_TIMEOUT;
@@ -31,7 +31,7 @@ fn describe_status(status: &MirrorStatus) -> String {
                     setting.url
                 )),
                 setting.witness_url.as_ref().map(|url| format!("witness: {url}")),
-                Some(describe_mode(setting.mode)),
+                Some(describe_mode(setting)),
                 Some(describe_max_lag(setting.max_lag_ms)),
                 status.error.as_ref().map(|error| format!("mirror error: {error}")),
                 status
@@ -47,8 +47,10 @@ fn describe_status(status: &MirrorStatus) -> String {
     }
 }
 
-pub(super) fn describe_mode(mode: MirrorMode) -> String {
-    let name = match mode {
+pub(super) fn describe_mode(setting: &MirrorSetting) -> String {
+    let name = match setting.mode {
+        MirrorMode::Sync if setting.is_automatic => "automatic, and synchronous now",
+        _ if setting.is_automatic => "automatic, and not synchronous now",
         MirrorMode::Async => "async",
         MirrorMode::Transition => "changing; `slotdb mirror set --mode` completes that",
         MirrorMode::Sync => "sync",

@@ -46,6 +46,12 @@ fn promises_hold_while_the_workers_of_jobs_fail() {
 }
 
 #[test]
+fn promises_hold_across_an_automatic_failover() {
+    let report = check_run("--duration-s 16 --clients 4 --mirror automatic");
+    assert_eq!(report.event_counts.get("switch_overs"), Some(&1), "{report}");
+}
+
+#[test]
 fn promises_hold_under_overload_through_every_interface() {
     let report = check_run(
         "--duration-s 8 --clients 4 --overload-writes 2000 --http-callers 2 --embedded --tls --backups 1 \

@@ -434,6 +434,7 @@ fn synchronous_primary_reveals_nothing_that_its_mirror_lacks() {
     let (regions, node) = Regions::start();
     regions.west.run_command(MIRROR, &["promote"]).expect_error("--accept-loss");
     run_client(&node, &["mirror", "set", "--mode", "sync"]);
+    node.run_client(&["mirror", "set", "--mode", "automatic"]).expect_error("--witness");
     assert_eq!(get_status(&node)["mode"], "sync");
     let position = put_row(&node, &["seats", "2", "20"]);
     assert!(get_status(&node)["mirrored_position"].as_u64() >= position.as_u64());
@@ -539,4 +540,34 @@ async fn forward_connections(listener: tokio::net::TcpListener, address: Arc<Onc
             tokio::io::copy_bidirectional(&mut client, &mut node).await
         });
     }
+}
+
+#[test]
+fn automatic_failover_survives_the_loss_of_either_region() {
+    let (regions, third) = (Regions { east: Store::start(), west: Store::start() }, Store::start());
+    let create_command = |own: &Store, other: &Store, url: &str, arguments: &[&str]| {
+        let mut command = create_command(own, other, url, arguments);
+        command.env("SLOTDB_WITNESS_ENDPOINT", third.emulator.get_endpoint());
+        command
+    };
+    let (east, west, arguments) = (&regions.east, &regions.west, ["bench", "node", "--listen", "127.0.0.1:0"]);
+    let mut primary = Server::start(&mut create_command(east, west, LIVE, &arguments));
+    run_client(&primary, &["create-table", "seats"]);
+    let mut command = create_command(east, west, LIVE, &["mirror", "add", MIRROR, "--witness", "s3://third/witness"]);
+    Output::collect(command.env("SLOTDB_NODES", &primary.addresses), b"").expect_exit_code(0);
+    run_client(&primary, &["mirror", "set", "--mode", "automatic"]);
+
+    regions.cut_off_mirror();
+    wait_until("the primary stops waiting for the mirror", || put_briefly(&primary, "1").exit_code == Some(0));
+    assert_eq!(get_status(&primary)["mode"], "async");
+    // Its log says that it is synchronous, but it lacks seat 1.
+    let mirror = Server::start(&mut create_command(west, east, MIRROR, &arguments));
+    Output::collect(&mut create_command(west, east, MIRROR, &["promote"]), b"").expect_error("stopped waiting");
+
+    west.emulator.clear_faults();
+    wait_until("the mirror is synchronous again", || get_status(&primary)["mode"] == "sync");
+    put_row(&primary, &["seats", "2", "20"]);
+    primary.stop(Signal::KILL);
+    wait_until("the mirror accepts writes", || put_briefly(&mirror, "3").exit_code == Some(0));
+    assert_eq!(scan_values(&mirror, &["seats"]), json!([0, 20, 0]));
 }

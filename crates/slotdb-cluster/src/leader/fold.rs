@@ -78,7 +78,7 @@ pub(super) struct FoldTask {
     found: BTreeMap<FoldOrder, FoundObject>,
     found_bytes: usize,
     /// The first search has been queued, and its reserved objects have been sequenced.
-    is_recovered: bool,
+    pub is_recovered: bool,
     /// The reserved object of the first search that the scheduler is working on.
     awaited_name: Option<InboxName>,
     pub listings: TakeoverListings,

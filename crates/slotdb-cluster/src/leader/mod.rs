@@ -160,6 +160,12 @@ impl Leader {
         self.scheduler.raise_cluster_version(ClusterVersion::LATEST);
     }
 
+    /// Logs `setting` if every insert that an earlier leader has confirmed is sequenced. Returns whether it has.
+    pub fn change_mirror(&mut self, setting: slotdb_format::model::MirrorSetting) -> bool {
+        let is_ready = self.is_active() && self.fold.is_recovered;
+        is_ready.then(|| self.scheduler.change_mirror(setting)).is_some()
+    }
+
     pub fn get_follower_count(&self) -> usize {
         self.followers.get_count()
     }

@@ -125,6 +125,10 @@ impl SchedulerLink {
         self.commands.push(Command::RaiseClusterVersion(version));
     }
 
+    pub fn change_mirror(&mut self, setting: slotdb_format::model::MirrorSetting) {
+        self.commands.push(Command::ChangeMirror(Box::new(setting)));
+    }
+
     pub fn append_tick(&mut self) {
         self.commands.push(Command::AppendTick);
     }

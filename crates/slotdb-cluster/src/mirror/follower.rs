@@ -1,15 +1,16 @@
 //! A node of a mirror. It reads the log from the bucket, never leads, and writes checkpoints while it holds the lease.
 use slotdb_format::ids::NodeId;
 use slotdb_format::log::EpochMode;
+use slotdb_format::model::MirrorMode;
 use slotdb_format::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::lease::{IDLE_RENEWAL_INTERVAL, Lease, decode_holder};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::MIRROR_SLOT_INTERVAL;
 
-use crate::NodeConfig;
 use crate::node::effects::Effects;
 use crate::node::operation::{LeaseTag, Operation};
 use crate::replica::Replica;
+use crate::{MirrorOutput, NodeConfig, Output};
 
 /// The slot intervals between the starts of two rounds.
 const ROUND_SLOT_COUNT: u32 = 2;
@@ -25,6 +26,7 @@ pub(crate) struct MirrorFollower {
     /// Set if this node may write the lease that it has read.
     lease_condition: Option<PutCondition>,
     duty_until: Instant,
+    pub promotion_timer: super::failover::PromotionTimer,
 }
 
 impl MirrorFollower {
@@ -43,6 +45,13 @@ impl MirrorFollower {
         if now >= self.next_lease_read_at {
             self.next_lease_read_at = now + IDLE_RENEWAL_INTERVAL;
             effects.start_store_request(Operation::MirrorLease(LeaseTag::Read), StoreRequest::Get(ObjectName::Lease));
+        }
+        let setting = replica.state.get_catalog().get_mirror();
+        if let Some(setting) = setting.filter(|setting| setting.is_automatic && setting.mode == MirrorMode::Sync)
+            && let Some(staleness) = replica.get_staleness(now)
+            && self.promotion_timer.poll_promotion(now, replica.state.get_position(), now - staleness)
+        {
+            effects.push(Output::Mirror(MirrorOutput::Promote(setting.clone())));
         }
         if replica.get_cursor().get_role().mode == EpochMode::Promoting {
             // The next checkpoint is the promoter's.

@@ -33,6 +33,11 @@ pub enum MirrorOutput {
     /// The databases whose clients this node serves besides those of its own.
     AcceptDatabases(Vec<DatabaseId>),
     StopCopy,
+    /// Raise [`slotdb_format::stored::witness::Witness::revoked_revision`] in the third bucket to that of the setting.
+    /// Report a success as [`MirrorInput::Revoked`].
+    Revoke(MirrorSetting),
+    /// Promote the mirror that this node serves, unless that could lose a write. Answer it with [`MirrorInput::PromotionEnded`].
+    Promote(MirrorSetting),
     /// The mirror has been promoted. Seal this database's log, and retry until that succeeds.
     SealLog(DatabaseSeal),
 }
@@ -40,4 +45,6 @@ pub enum MirrorOutput {
 pub enum MirrorInput {
     Witness { mirror_id: DatabaseId, location: WitnessLocation, sent_at: Instant, reading: WitnessReading },
     Progress(Box<MirrorProgress>),
+    Revoked { mirror_id: DatabaseId, revision: u64 },
+    PromotionEnded,
 }

@@ -3,6 +3,7 @@
 //! A node of a primary with a mirror has a [`primary::MirrorLink`], and a node of a mirror a [`follower::MirrorFollower`].
 //! `node/mirroring.rs` connects both to the node.
 pub(crate) mod clearance;
+pub(crate) mod failover;
 pub(crate) mod follower;
 pub(crate) mod gate;
 pub(crate) mod io;

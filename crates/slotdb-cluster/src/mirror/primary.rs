@@ -20,6 +20,7 @@ const WAITING_REQUEST_FACTOR: u32 = 5;
 pub(crate) struct MirrorLink {
     pub setting: MirrorSetting,
     pub progress: MirrorProgress,
+    pub mode_controller: super::failover::ModeController,
     /// For each [`WitnessLocation`], the latest answer, with the time of its request.
     witnesses: [Option<(Instant, WitnessReading)>; 2],
     next_witness_read_at: Instant,
@@ -43,6 +44,7 @@ impl MirrorLink {
         Self {
             progress: MirrorProgress { mirror_id: setting.mirror_id, ..MirrorProgress::default() },
             setting,
+            mode_controller: Default::default(),
             witnesses: [None, None],
             next_witness_read_at: Instant(0),
             progress_requested_at: Instant(0),

@@ -136,6 +136,7 @@ impl Node {
                 _ => {}
             }
         }
+        self.run_failover_work(now);
         if !self.mirroring.waiters.is_empty() {
             let status = self.get_mirror_status();
             self.mirroring.waiters.run_due_work(now, &status, &self.replica, &mut self.effects);
@@ -166,6 +167,12 @@ impl Node {
         let mirroring = &mut self.mirroring;
         match input {
             Input::Mirror(input) => match (&**input, &mut mirroring.link) {
+                (MirrorInput::PromotionEnded, _) => {
+                    mirroring.follower.iter_mut().for_each(|follower| follower.promotion_timer.is_running = false)
+                }
+                (MirrorInput::Revoked { mirror_id, revision }, Some(link)) if *mirror_id == link.setting.mirror_id => {
+                    link.mode_controller.record_revocation(*revision)
+                }
                 (MirrorInput::Progress(progress), Some(link)) => link.record_progress(*progress.clone()),
                 (MirrorInput::Witness { mirror_id, location, sent_at, reading }, Some(link))
                     if *mirror_id == link.setting.mirror_id =>

@@ -2,15 +2,21 @@
 //!
 //! Invariant: while the applied log says that the mirror is awaited, no output or view reveals a position that the mirror
 //! is not known to have.
+use std::time::Duration;
+
 use slotdb_format::ids::Position;
+use slotdb_format::model::MirrorSetting;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::stored::lease::RENEWAL_INTERVAL;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
 
 use super::Role;
 use crate::mirror::clearance::MAX_PROOF_GAP;
+use crate::mirror::failover::{HEARTBEAT_COUNT, MirrorHealth, ModeAction};
 use crate::mirror::gate::{Gate, cancel_output, reveals_state};
-use crate::{Node, Output, ReadView};
+use crate::wire::PeerMessage;
+use crate::{MirrorOutput, Node, Output, ReadView};
 
 const STALLED: &str =
     "it cannot confirm that its synchronous mirror follows; if that is lost, run `slotdb mirror remove`";
@@ -75,6 +81,35 @@ impl Node {
             tracing::warn!("not ready: {STALLED}");
             self.refuse_waiting_reads();
         }
+    }
+
+    /// The leader's part of [`crate::mirror::failover`].
+    pub(super) fn run_failover_work(&mut self, now: Instant) {
+        let (Role::Leader(leader), Some(link)) = (&mut self.role, &mut self.mirroring.link) else { return };
+        if !link.setting.is_automatic || !leader.is_active() {
+            return;
+        }
+        let (head, log_time) = (self.replica.get_cursor().head, self.clock.get_time(now));
+        let min_time = head.time + RENEWAL_INTERVAL / HEARTBEAT_COUNT;
+        if min_time <= log_time {
+            leader.handle_request(now, None, PeerMessage::AdvanceLog { min_time });
+        }
+        let health = MirrorHealth {
+            is_stalled: self.mirroring.synchronous.is_stalled,
+            lag: Duration::from_millis(link.get_lag_ms(&self.replica, log_time)),
+            position: head.position,
+            mirrored_position: link.get_mirrored_position(),
+        };
+        match link.mode_controller.select_action(now, &link.setting, &health) {
+            Some(ModeAction::Revoke) => self.effects.push(Output::Mirror(MirrorOutput::Revoke(link.setting.clone()))),
+            Some(ModeAction::Log(mode))
+                if leader.change_mirror(MirrorSetting { mode, ..link.setting.to_next_revision() }) =>
+            {
+                tracing::warn!(?mode, "changing the mode of the mirror")
+            }
+            _ => return,
+        }
+        link.mode_controller.record_action(now);
     }
 
     /// Whether the clients should use another node, because this one hears nothing of the mirror.

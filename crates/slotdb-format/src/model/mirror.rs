@@ -23,6 +23,9 @@ pub struct MirrorSetting {
     pub witness_url: Option<String>,
     pub primary_id: DatabaseId,
     pub mode: MirrorMode,
+    /// The leader changes `mode` as the mirror fails and returns, and the mirror's nodes promote it if the primary fails.
+    /// It needs `witness_url`.
+    pub is_automatic: bool,
     /// 0 for a new mirror. A change is valid only if it adds 1, so it follows the setting that its sender has read.
     pub revision: u64,
 }
@@ -84,7 +87,16 @@ impl MirrorStatus {
 impl MirrorSetting {
     /// A setting for a new mirror.
     pub fn new(primary_id: DatabaseId, url: String, mirror_id: DatabaseId) -> Self {
-        Self { url, mirror_id, max_lag_ms: None, witness_url: None, primary_id, mode: MirrorMode::Async, revision: 0 }
+        Self {
+            url,
+            mirror_id,
+            max_lag_ms: None,
+            witness_url: None,
+            primary_id,
+            mode: MirrorMode::Async,
+            is_automatic: false,
+            revision: 0,
+        }
     }
 
     /// The next setting, before its changes.
@@ -104,6 +116,9 @@ impl MirrorSetting {
                     "the {name}'s URL has {byte_count} bytes, but must have 1 to {MAX_URL_BYTES}"
                 )));
             }
+        }
+        if self.is_automatic && self.witness_url.is_none() {
+            return Err(InvalidInput::new("automatic failover needs a mirror that was added with --witness"));
         }
         match self.max_lag_ms.filter(|max_lag_ms| *max_lag_ms < MIN_LAG_LIMIT_MS) {
             Some(max_lag_ms) => Err(InvalidInput(format!(

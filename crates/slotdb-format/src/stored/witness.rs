@@ -19,6 +19,9 @@ pub struct Witness {
     pub third_url: Option<String>,
     /// The fork of a promotion without loss. The mirror's witness gets it before the log continues.
     pub lossless_fork: Option<Position>,
+    /// The primary may have stopped waiting for the mirror after any setting up to this revision. Only that of a third
+    /// bucket rises, and only while it is `Attached`.
+    pub revoked_revision: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +50,14 @@ pub enum WitnessReading {
 
 impl Witness {
     pub fn new(primary_id: DatabaseId, mirror_id: DatabaseId, third_url: Option<String>) -> Self {
-        Self { primary_id, mirror_id, status: WitnessStatus::Attached, third_url, lossless_fork: None }
+        Self {
+            primary_id,
+            mirror_id,
+            status: WitnessStatus::Attached,
+            third_url,
+            lossless_fork: None,
+            revoked_revision: 0,
+        }
     }
 
     pub fn encode(&self) -> Bytes {

@@ -58,6 +58,8 @@ pub enum Command {
     },
     /// See [`Sequencer::raise_cluster_version`]. It follows `Start`.
     RaiseClusterVersion(ClusterVersion),
+    /// See [`Sequencer::change_mirror`]. It follows `Start`.
+    ChangeMirror(Box<slotdb_format::model::MirrorSetting>),
     /// Appends an entry without effects if the open batch is empty.
     AppendTick,
     /// A slot is free. Answered by [`Report::Batch`] as soon as the open batch has an entry.

@@ -232,6 +232,13 @@ impl Sequencer {
         }
     }
 
+    /// Appends the leader's own change of the mirror's setting, unless another change has preceded it.
+    pub fn change_mirror(&mut self, setting: &slotdb_format::model::MirrorSetting, time: Timestamp) {
+        if let Ok(effect) = self.catalog.create_mirror_effect(setting.mirror_id, false, Some(setting)) {
+            self.append_entry(Entry { origin: None, effects: vec![effect.into_logged()] }, time);
+        }
+    }
+
     /// Encoded size of the open batch; 0 if and only if it is empty.
     pub fn get_open_bytes(&self) -> usize {
         self.overlay.get_open_bytes()

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde::Deserialize;
+use slotdb::model::MirrorStatus;
 use slotdb::{Consistency, KeyRange, Position};
 use slotdb_emulator::{Fault, FaultId, FaultKind};
 use slotdb_testkit::{ServerProcess, Signal, create_command, create_node_command};
@@ -27,12 +28,15 @@ const MIRROR_PREFIX: &str = "mirror";
 const WITNESS_PREFIX: &str = "third";
 const NODE_COUNT: usize = 2;
 const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Enough for a promotion, or for a return to the synchronous mode.
+const FAILOVER_DURATION: Duration = Duration::from_secs(9);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum MirrorMode {
     Async,
     Sync,
+    Automatic,
 }
 
 pub struct Mirror {
@@ -70,14 +74,15 @@ impl Mirror {
         let (url, witness_url) = (format_bucket_url(MIRROR_PREFIX), format_bucket_url(WITNESS_PREFIX));
         let arguments = [&url, "--witness", &witness_url, "--nodes", &cluster.get_addresses().join(",")];
         cluster.run_subcommand("mirror add", LIVE_PREFIX, &arguments).await?;
-        if options.mirror == Some(MirrorMode::Sync) {
+        if options.mirror != Some(MirrorMode::Async) {
+            let mode = if options.mirror == Some(MirrorMode::Sync) { "sync" } else { "automatic" };
             let has_other_readers = options.purge || options.backups > 0 || options.retains_whole_history();
-            anyhow::ensure!(!has_other_readers, "--mirror sync excludes --purge, --backups and a long retention");
+            anyhow::ensure!(!has_other_readers, "--mirror {mode} excludes --purge, --backups and a long retention");
             let client = Client::connect(recorder, cluster.get_addresses(), HEALTHY_TIMEOUT)?;
             *recorder.pinned_id.lock() = Some(client.database.get_status().await?.database_id.parse()?);
             let mut command = tokio::process::Command::from(create_command(&options.binary));
             let output = command
-                .args(["mirror", "set", "--mode", "sync", "--nodes", &cluster.get_addresses().join(",")])
+                .args(["mirror", "set", "--mode", mode, "--nodes", &cluster.get_addresses().join(",")])
                 .output()
                 .await?;
             anyhow::ensure!(output.status.success(), "mirror set failed: {}", String::from_utf8_lossy(&output.stderr));
@@ -121,25 +126,81 @@ impl Mirror {
     }
 
     fn is_synchronous(&self) -> bool {
-        self.options.mirror == Some(MirrorMode::Sync)
+        self.options.mirror != Some(MirrorMode::Async)
     }
 
-    /// Promotes a synchronous mirror after `delay`. The old primary reaches no witness meanwhile, so only the mirror's log
-    /// stops it. Its nodes then restart on the mirror, at their addresses.
-    pub async fn switch_over(&self, delay: Duration) -> anyhow::Result<()> {
-        if !self.is_synchronous() {
-            return Ok(());
-        }
-        sleep(delay).await;
-        let (cluster, start_us, deadline) =
-            (&self.cluster, self.recorder.get_time_us(), Instant::now() + HEALTHY_TIMEOUT);
-        let fault_ids = self.add_faults(Fault::new(FaultKind::Refuse).with_key_substring("/witness"))?;
+    /// Returns the start of the promotion.
+    async fn run_promote(&self) -> anyhow::Result<u64> {
+        let (start_us, deadline) = (self.recorder.get_time_us(), Instant::now() + HEALTHY_TIMEOUT);
         // An attempt may fail during a storage fault.
-        while let Err(error) = cluster.run_subcommand("promote", MIRROR_PREFIX, &[]).await {
+        while let Err(error) = self.cluster.run_subcommand("promote", MIRROR_PREFIX, &[]).await {
             if Instant::now() >= deadline {
                 return Err(error);
             }
         }
+        Ok(start_us)
+    }
+
+    /// Waits for a promotion by the mirror's nodes, which any long fault can cause. The primary first loses the mirror,
+    /// and after `delay` its own bucket, again and again. Returns the last time at which the mirror was not silent.
+    async fn wait_for_promotion(&self, delay: Duration) -> anyhow::Result<u64> {
+        let client = Client::connect(&self.recorder, self.get_addresses(), SHORT_TIMEOUT)?;
+        let (mut fault_ids, mut last_change) = (self.add_faults(create_outage(FaultKind::Refuse))?, (Position(0), 0));
+        let (mut next_step_at, deadline) = (Instant::now() + delay / 2, Instant::now() + delay + HEALTHY_TIMEOUT * 2);
+        let mut start_us = self.recorder.get_time_us();
+        loop {
+            match client.database.get_mirror_status().await {
+                Ok(MirrorStatus::Absent) => break,
+                Ok(MirrorStatus::Mirror { position, .. }) if position > last_change.0 => {
+                    last_change = (position, self.recorder.get_time_us())
+                }
+                _ => anyhow::ensure!(Instant::now() < deadline, "the mirror's nodes do not promote it"),
+            }
+            if Instant::now() >= next_step_at {
+                next_step_at += FAILOVER_DURATION;
+                match std::mem::take(&mut fault_ids) {
+                    ids if ids.is_empty() => {
+                        start_us = self.recorder.get_time_us();
+                        fault_ids = self
+                            .add_faults(Fault::new(FaultKind::Refuse).with_key_substring(format!("{LIVE_PREFIX}/")))?
+                    }
+                    ids => self.end_outage("loss of a region", ids, start_us),
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        self.remove_faults(fault_ids);
+        Ok(start_us.min(last_change.1))
+    }
+
+    /// Removes the faults of an outage of all the primary's nodes, and records that.
+    fn end_outage(&self, description: &str, fault_ids: Vec<FaultId>, start_us: u64) {
+        self.remove_faults(fault_ids);
+        self.recorder.add_fault(FaultWindow {
+            description: description.to_owned(),
+            affects_storage: true,
+            limits_cpu: false,
+            impaired_nodes: (0..self.cluster.get_node_count()).collect(),
+            start_us,
+            end_us: self.recorder.get_time_us(),
+        });
+    }
+
+    /// Has a synchronous mirror promoted after about `delay`. With `slotdb promote`, the old primary reaches no witness
+    /// meanwhile, so only the mirror's log stops it. Its nodes then restart on the mirror, at their addresses.
+    pub async fn switch_over(&self, delay: Duration) -> anyhow::Result<()> {
+        let (fault_ids, start_us) = match self.options.mirror {
+            Some(MirrorMode::Sync) => {
+                sleep(delay).await;
+                (
+                    self.add_faults(Fault::new(FaultKind::Refuse).with_key_substring("/witness"))?,
+                    self.run_promote().await?,
+                )
+            }
+            Some(MirrorMode::Automatic) => (Vec::new(), self.wait_for_promotion(delay).await?),
+            _ => return Ok(()),
+        };
+        let cluster = &self.cluster;
         sleep(SHORT_TIMEOUT).await;
         self.remove_faults(fault_ids);
         *cluster.live_prefix.lock() = MIRROR_PREFIX;
@@ -149,14 +210,7 @@ impl Mirror {
         }
         cluster.start_missing_nodes()?;
         self.recorder.increment_count("switch_overs");
-        self.recorder.add_fault(FaultWindow {
-            description: "switch-over".to_owned(),
-            affects_storage: true,
-            limits_cpu: false,
-            impaired_nodes: (0..cluster.get_node_count()).collect(),
-            start_us,
-            end_us: self.recorder.get_time_us(),
-        });
+        self.end_outage("switch-over", Vec::new(), start_us);
         Ok(())
     }
 

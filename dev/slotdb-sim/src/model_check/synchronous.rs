@@ -19,6 +19,9 @@ pub enum SynchronousBug {
     EndTransitionEarly,
     ReadWithoutMirrorProof,
     ConfirmInsertInAnyMode,
+    IgnoreRevocation,
+    /// A revocation covers all later settings too, as far as the leader is concerned.
+    TrustEarlierRevocation,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,6 +67,8 @@ struct State {
     is_lossless: Option<bool>,
     node: NodeState,
     revealed_position: usize,
+    /// The witness says that no setting up to this position makes a promotion lossless.
+    revoked_position: usize,
     /// That of an insert on route `direct`, and whether it is acknowledged.
     insert: Option<(usize, bool)>,
     read: ReadStage,
@@ -75,6 +80,7 @@ enum Step {
     SequenceInsert,
     SequenceMode(MirrorMode),
     ConfirmInsert,
+    Revoke,
     Commit,
     Copy,
     Promote,
@@ -104,14 +110,22 @@ impl State {
         }
     }
 
-    /// The modes that an operator may log next.
+    /// That of the entry which has set the mode at `position`.
+    fn find_change_position(&self, position: usize) -> usize {
+        let mode = self.get_mode(position);
+        self.modes[..position].iter().rposition(|other| *other != mode).map_or(1, |index| index + 2)
+    }
+
+    /// The modes that an operator or the leader may log next.
     fn list_next_modes(&self) -> Vec<MirrorMode> {
         let mode = self.get_mode(self.modes.len());
-        let changed_at = self.modes.iter().rposition(|other| *other != mode).map_or(1, |index| index + 2);
+        let changed_at = self.find_change_position(self.modes.len());
+        let is_revoked = self.revoked_position >= self.find_change_position(changed_at.saturating_sub(1))
+            || (self.revoked_position > 0 && self.has_bug(SynchronousBug::TrustEarlierRevocation));
         let is_mirrored = changed_at <= self.copied_position || self.has_bug(SynchronousBug::EndTransitionEarly);
         match mode {
             MirrorMode::Transition if is_mirrored => vec![MirrorMode::Async, MirrorMode::Sync],
-            MirrorMode::Transition => Vec::new(),
+            MirrorMode::Transition => Vec::from_iter(is_revoked.then_some(MirrorMode::Async)),
             _ if self.has_bug(SynchronousBug::SkipTransition) => vec![MirrorMode::Async, MirrorMode::Sync],
             _ => vec![MirrorMode::Transition],
         }
@@ -145,6 +159,7 @@ impl Model for State {
         steps.extend((self.committed_position < self.modes.len()).then_some(Step::Commit));
         steps.extend((is_attached && self.copied_position < self.committed_position).then_some(Step::Copy));
         steps.extend(is_attached.then_some(Step::Promote));
+        steps.extend((is_attached && is_awaited).then_some(Step::Revoke));
         let node = self.node;
         steps.extend((node.applied_position < self.committed_position).then_some(Step::Apply));
         steps.extend([Step::LearnProgress]);
@@ -181,12 +196,17 @@ impl Model for State {
                 let (position, is_acknowledged) = self.insert.as_mut().expect("an insert is sequenced");
                 (self.revealed_position, *is_acknowledged) = (self.revealed_position.max(*position), true);
             }
+            (Step::Revoke, _) => self.revoked_position = self.find_change_position(self.committed_position),
             (Step::Commit, _) => self.committed_position += 1,
             (Step::Copy, _) => self.copied_position += 1,
             (Step::Promote, _) => {
                 self.is_lossless = Some(match self.get_mode(self.copied_position) {
                     MirrorMode::Transition => self.has_bug(SynchronousBug::PromoteTransitionAsLossless),
-                    mode => mode == MirrorMode::Sync,
+                    MirrorMode::Sync => {
+                        self.find_change_position(self.copied_position) > self.revoked_position
+                            || self.has_bug(SynchronousBug::IgnoreRevocation)
+                    }
+                    MirrorMode::Async => false,
                 })
             }
             (Step::Apply, _) => self.node.applied_position += 1,

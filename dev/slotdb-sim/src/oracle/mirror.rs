@@ -34,6 +34,8 @@ pub struct MirrorModel {
     settings: BTreeMap<Position, MirrorSetting>,
     /// A promoter has recorded that its promotion loses nothing.
     is_lossless: bool,
+    /// As in the witness of the third bucket.
+    pub revoked_revision: u64,
     /// The scenario expects that.
     pub is_promotion_lossless: bool,
     /// The highest that a node of the primary has sent to a client.
@@ -61,6 +63,12 @@ impl MirrorModel {
         self.settings.range(..=self.get_kept_position()).next_back().map(|(_, setting)| setting)
     }
 
+    /// Whether a promotion would now count as lossless.
+    pub fn is_synchronous(&self) -> bool {
+        self.find_copied_setting()
+            .is_some_and(|setting| setting.mode == MirrorMode::Sync && setting.revision > self.revoked_revision)
+    }
+
     /// The end of the primary's entries in the mirror.
     fn get_kept_position(&self) -> Position {
         self.fork_position.unwrap_or(self.get_copied_position())
@@ -71,9 +79,19 @@ impl MirrorModel {
     }
 
     pub(super) fn check_witness(&mut self, location: WitnessLocation, bytes: &[u8]) -> CheckResult {
-        let Ok(Witness { status, lossless_fork, .. }) = Witness::decode(bytes) else {
+        let Ok(Witness { status, lossless_fork, revoked_revision, .. }) = Witness::decode(bytes) else {
             fail!(Promotion, "the witness is undecodable")
         };
+        if location == WitnessLocation::ThirdBucket {
+            let previous = std::mem::replace(&mut self.revoked_revision, revoked_revision);
+            let is_valid =
+                revoked_revision == previous || (revoked_revision > previous && status == WitnessStatus::Attached);
+            require!(
+                is_valid,
+                Promotion,
+                "the revoked revision went from {previous} to {revoked_revision} in {status:?}"
+            );
+        }
         if lossless_fork.is_some() {
             let fork = self.fork_position;
             require!(lossless_fork == fork, Promotion, "the witness has the fork {lossless_fork:?}, not {fork:?}");
@@ -237,7 +255,7 @@ impl Oracle {
     /// `view_position`.
     pub fn check_released(&self, view_position: Option<Position>) -> CheckResult {
         let mirror = &self.mirror;
-        if mirror.is_lossless || mirror.find_copied_setting().is_some_and(|setting| setting.mode == MirrorMode::Sync) {
+        if mirror.is_lossless || mirror.is_synchronous() {
             let (revealed, kept) =
                 (mirror.revealed_position.max(view_position.unwrap_or_default()), mirror.get_kept_position());
             require!(

@@ -314,6 +314,9 @@ impl Oracle {
                 };
                 require!(self.evaluator.remove_key(&key), Retention, "key {key:?} is dropped early, at {position}");
             }
+            if let (None, [effect]) = (&entry.origin, &entry.effects[..]) {
+                self.evaluator.next_mirror_revision += u64::from(slotdb_txn::decode_mirror_effect(effect).is_some());
+            }
             if entry.effects == [ClusterVersion::LATEST.to_effect()] {
                 self.evaluator.cluster_version = ClusterVersion::LATEST;
             }

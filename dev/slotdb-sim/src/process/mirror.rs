@@ -1,12 +1,13 @@
 //! A process's tasks for the mirror: those of a primary's node, and the commands of an operator.
 use futures::FutureExt;
 use futures::future::{AbortHandle, abortable};
-use slotdb_checkpoint::Engine;
+use slotdb_checkpoint::{Engine, StorageError};
 use slotdb_cluster::{Input, MirrorInput, MirrorOutput};
 use slotdb_format::ids::{DatabaseId, NodeId};
+use slotdb_format::model::MirrorSetting;
 use slotdb_format::stored::witness::WitnessLocation;
 use slotdb_lsm::compaction::{TreeConfig, TreeWriter};
-use slotdb_mirror::{BatchQueue, CopyTask, Promoter, check_witness, detach_mirror, run_copy};
+use slotdb_mirror::{BatchQueue, CopyTask, Promoter, check_witness, detach_mirror, revoke_settings, run_copy};
 
 use super::Context;
 use super::tasks::{TaskResult, Tasks};
@@ -24,12 +25,13 @@ pub enum OperatorCommand {
 
 pub(super) struct MirrorTasks {
     queue_bytes: usize,
+    tree: TreeConfig,
     copy: Option<(BatchQueue, AbortHandle)>,
 }
 
 impl MirrorTasks {
-    pub fn new(queue_bytes: usize) -> Self {
-        Self { queue_bytes, copy: None }
+    pub fn new(queue_bytes: usize, tree: TreeConfig) -> Self {
+        Self { queue_bytes, tree, copy: None }
     }
 
     fn get_queue(&self) -> &BatchQueue {
@@ -70,6 +72,15 @@ impl MirrorTasks {
                 self.copy = Some((queue, handle));
             }
             MirrorOutput::Copy { batches, sent_at } => self.get_queue().push_batches(batches, sent_at),
+            MirrorOutput::Revoke(MirrorSetting { mirror_id, revision, .. }) => tasks.start_task(async move {
+                let result = revoke_settings(&primary.to_third_client(), mirror_id, revision).await;
+                result.map_or(TaskResult::Wake, |()| to_result(MirrorInput::Revoked { mirror_id, revision }))
+            }),
+            MirrorOutput::Promote(_) => {
+                let seed = context.environment.random.draw_id() as u64;
+                let command = create_command(OperatorCommand::Promote, (true, false), tasks, self.tree, seed);
+                tasks.start_task(command.map(move |_| to_result(MirrorInput::PromotionEnded)))
+            }
             MirrorOutput::Probe { sent_at } => self.get_queue().request_probe(sent_at),
             // The seal needs a runtime, so only real processes write it. A restarted node reads the witness again.
             MirrorOutput::StopCopy | MirrorOutput::SealLog(_) | MirrorOutput::AcceptDatabases(_) => {}
@@ -85,16 +96,27 @@ pub(super) fn start_operator_command(
     tree: TreeConfig,
     seed: u64,
 ) {
-    let (mirror, cache, spawner) = (tasks.bucket.clone(), tasks.cache.clone(), tasks.engine_tasks.clone());
-    let third_bucket = model.has_third_witness.then(|| mirror.to_third_client());
     let accepts_loss = !model.is_promotion_lossless || seed.is_multiple_of(2);
-    tasks.start_task(async move {
+    let result = create_command(command, (model.has_third_witness, accepts_loss), tasks, tree, seed);
+    tasks.start_task(result.map(move |result| TaskResult::Operator(command, result)));
+}
+
+fn create_command(
+    command: OperatorCommand,
+    (has_third_witness, accepts_loss): (bool, bool),
+    tasks: &Tasks,
+    tree: TreeConfig,
+    seed: u64,
+) -> impl Future<Output = Result<(), StorageError>> + use<> {
+    let (mirror, cache, spawner) = (tasks.bucket.clone(), tasks.cache.clone(), tasks.engine_tasks.clone());
+    let third_bucket = has_third_witness.then(|| mirror.to_third_client());
+    async move {
         let random = std::cell::RefCell::new(Random::new(seed));
         let create_engine = || {
             let spawners = [spawner.clone() as _, spawner.clone() as _];
             Ok(Engine::new(TreeWriter::new(tree, cache.clone(), spawners, random.borrow_mut().draw_id())))
         };
-        let result = match command {
+        match command {
             OperatorCommand::Promote => {
                 let draw_integer = |range| random.borrow_mut().draw_integer(range);
                 let (mirror, third_bucket) = (&mirror, third_bucket.as_ref());
@@ -103,7 +125,6 @@ pub(super) fn start_operator_command(
                 promoter.promote_mirror().await.map(drop)
             }
             OperatorCommand::Detach => detach_mirror(third_bucket.as_ref().unwrap_or(&mirror), MIRROR_ID).await,
-        };
-        TaskResult::Operator(command, result)
-    });
+        }
+    }
 }

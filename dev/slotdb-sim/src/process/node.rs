@@ -524,7 +524,7 @@ impl Process {
             waiters: BTreeMap::new(),
             unread_results: Vec::new(),
             scheduler: None,
-            mirror_tasks: super::mirror::MirrorTasks::new(settings.tuning.backlog_bytes),
+            mirror_tasks: super::mirror::MirrorTasks::new(settings.tuning.backlog_bytes, settings.engine.tree),
             serves_mirror: settings.serves_mirror,
             watches: WatchThread::new(),
             max_version: settings.tuning.max_cluster_version,

@@ -18,7 +18,7 @@ use slotdb_mirror::{create_seed_cursor, restart_history};
 
 use super::{Fault, NodeFault, RunReport, Scenario, Simulation, Target};
 use crate::environment::{Command, THIRD_WITNESS_PATH, join_mirror_path};
-use crate::oracle::{CheckResult, LATE_READ_CONNECTION, fail, require};
+use crate::oracle::{CheckResult, LATE_READ_CONNECTION, Oracle, fail, require};
 use crate::process::{ClientSettings, MIRROR_ID, Machine, NodeSettings, OperatorCommand, PRIMARY_ID};
 use crate::workload::{Workload, create_schema, create_write, list_full_scans};
 
@@ -42,6 +42,8 @@ pub enum MirrorEnding {
     RemovalRace,
     /// The mirror is synchronous, and is promoted beside the faults of a primary that runs on or has stopped.
     LosslessPromotion,
+    /// No operator acts. The regions lose each other for a while, and the primary's nodes then stop.
+    AutomaticFailover,
 }
 
 /// What a run has reached.
@@ -56,6 +58,8 @@ pub struct MirrorReport {
     pub has_finished_purge: bool,
     pub mode_change_count: u64,
     pub is_lossless: bool,
+    /// The leader has stopped waiting for the mirror, and has later made it synchronous again.
+    pub has_returned: bool,
 }
 
 pub fn run_mirror_scenario(seed: u64, ending: MirrorEnding) -> CheckResult<(RunReport, MirrorReport)> {
@@ -67,7 +71,8 @@ pub fn run_mirror_scenario(seed: u64, ending: MirrorEnding) -> CheckResult<(RunR
         _ => scenario,
     };
     scenario.is_erasure_checked = false;
-    let changes_mode = ending == MirrorEnding::LosslessPromotion || seed % 4 == 3;
+    let changes_mode =
+        matches!(ending, MirrorEnding::LosslessPromotion | MirrorEnding::AutomaticFailover) || seed % 4 == 3;
     if changes_mode {
         // A node of a synchronous primary serves only while it reaches the leader.
         scenario.lasting_faults.clear();
@@ -80,12 +85,13 @@ pub fn run_mirror_scenario(seed: u64, ending: MirrorEnding) -> CheckResult<(RunR
         setting: MirrorSetting::new(PRIMARY_ID, "mirror".to_owned(), MIRROR_ID),
         changes_mode,
     };
-    run.simulation.context.oracle.mirror.has_third_witness = seed % 3 == 1;
+    run.simulation.context.oracle.mirror.has_third_witness = seed % 3 == 1 || ending == MirrorEnding::AutomaticFailover;
     run.add_mirror()?;
     run.run_faults(faults)?;
     match ending {
         MirrorEnding::Recovery => run.check_recovery()?,
         MirrorEnding::LosslessPromotion => run.check_lossless_promotion()?,
+        MirrorEnding::AutomaticFailover => run.check_automatic_failover()?,
         ending => run.check_promotion(ending)?,
     }
     let MirrorRun { simulation, report, .. } = run;
@@ -474,7 +480,8 @@ impl MirrorRun {
         self.wait_for_purge()
     }
 
-    fn check_lossless_promotion(&mut self) -> CheckResult {
+    /// Ends all faults but the store's, and leaves the clients running.
+    fn reach_synchronous_mode(&mut self) -> CheckResult {
         self.simulation.set_mirror_reachable(true);
         let (store_faults, client_count) =
             (self.simulation.scenario.store_faults, self.simulation.scenario.clients.len());
@@ -488,6 +495,61 @@ impl MirrorRun {
         }
         self.simulation.context.oracle.mirror.is_promotion_lossless = true;
         self.simulation.set_store_faults(store_faults);
+        Ok(())
+    }
+
+    fn run_until_true(&mut self, condition: &str, is_met: impl Fn(&Oracle) -> bool) -> CheckResult {
+        let deadline = self.simulation.get_time() + REGION_OUTAGE * 6;
+        while !is_met(&self.simulation.context.oracle) {
+            require!(self.simulation.get_time() < deadline, Progress, "timed out waiting until {condition}");
+            self.simulation.run_for(STEP)?;
+        }
+        Ok(())
+    }
+
+    fn check_automatic_failover(&mut self) -> CheckResult {
+        self.reach_synchronous_mode()?;
+        self.setting = MirrorSetting { is_automatic: true, ..self.setting.to_next_revision() };
+        let (revision, deadline) = (self.setting.revision, self.simulation.get_time() + REGION_OUTAGE * 6);
+        while !self.simulation.context.oracle.has_mirror_revision(revision) {
+            require!(self.simulation.get_time() < deadline, Progress, "the primary does not log {:?}", self.setting);
+            self.change_mode(MirrorMode::Sync);
+            self.simulation.run_for(STEP * 3)?;
+        }
+        let is_promoted = |oracle: &Oracle| oracle.mirror.witness_statuses.contains(&Some(WitnessStatus::Promoted));
+        self.run_for_at_most(2000)?;
+        self.simulation.set_mirror_reachable(false);
+        if self.draw_integer(1) == 0 {
+            // The revocation then races with the promotion.
+            let fault = NodeFault::Pause(Duration::from_millis(3000 + self.draw_integer(2500)));
+            self.simulation.inject_fault(Fault::Node(Target::AllNodes, fault));
+        }
+        self.run_until_true("the primary stops waiting", |oracle| {
+            is_promoted(oracle) || oracle.has_mirror_revision(revision + 2)
+        })?;
+        self.run_for_at_most(8000)?;
+        self.simulation.set_store_faults(Default::default());
+        self.simulation.set_mirror_reachable(true);
+        self.run_until_true("the mirror is synchronous", |oracle| {
+            is_promoted(oracle) || oracle.mirror.is_synchronous()
+        })?;
+        self.report.has_returned = self.simulation.context.oracle.mirror.revoked_revision > 0;
+        self.run_for_at_most(2000)?;
+        let kill = NodeFault::Kill { downtime: PURGE_TIMEOUT, closes_sockets: false };
+        self.simulation.inject_fault(Fault::Node(Target::AllNodes, kill));
+        self.run_for_at_most(4000)?;
+        if self.draw_integer(1) == 0 {
+            let simulation = &mut self.simulation;
+            simulation.mirror_machines[0].kill_process(STEP, true, &mut simulation.context);
+        }
+        self.run_until_true("the mirror is promoted", |oracle| oracle.mirror.start_position.is_some())?;
+        self.check_promoted_database()?;
+        require!(self.report.is_lossless, Promotion, "an automatic promotion has skipped positions");
+        self.check_old_primary(MirrorEnding::RegionLoss)
+    }
+
+    fn check_lossless_promotion(&mut self) -> CheckResult {
+        self.reach_synchronous_mode()?;
         self.run_for_at_most(2000)?;
         match self.draw_integer(3) {
             0 => self.simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::Pause(REGION_OUTAGE))),

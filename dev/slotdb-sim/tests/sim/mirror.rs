@@ -135,3 +135,19 @@ fn each_violation_of_the_synchronous_mode_is_caught() {
     }
     assert_caught(PromoteAsynchronousAsLossless, run_region_loss, Property::LosslessPromotion);
 }
+
+#[test]
+fn automatic_failover_survives_the_loss_of_either_region() {
+    let reports = run_seeds(MirrorEnding::AutomaticFailover);
+    assert!(reports.iter().all(|report| report.is_lossless));
+    assert_reached(&reports, "a return to the synchronous mode", |report| report.has_returned);
+    assert_reached(&reports, "a promotion before any revocation", |report| !report.has_returned);
+}
+
+#[test]
+fn failover_without_the_revocation_is_caught() {
+    let run_seed = |seed| Ok(run_mirror_scenario(seed, MirrorEnding::AutomaticFailover)?.0);
+    for bug in [PlantedBug::LeaveSynchronousModeWithoutWitness, PlantedBug::PromoteRevokedAsLossless] {
+        assert_caught(bug, run_seed, Property::LosslessPromotion);
+    }
+}

@@ -16,7 +16,14 @@ fn lossless_promotion_keeps_everything_that_was_revealed() {
 
 #[test]
 fn each_rule_is_needed() {
-    let bugs = [AnswerBeforeCopy, PromoteTransitionAsLossless, SkipTransition, EndTransitionEarly];
+    let bugs = [
+        AnswerBeforeCopy,
+        PromoteTransitionAsLossless,
+        SkipTransition,
+        EndTransitionEarly,
+        IgnoreRevocation,
+        TrustEarlierRevocation,
+    ];
     for bug in bugs.into_iter().chain([AnswerAtOnceInTransition, ConfirmInsertInAnyMode, ReadWithoutMirrorProof]) {
         let Err(counterexample) = check_synchronous_model(ENTRY_COUNT, Some(bug)) else {
             panic!("the search misses {bug:?}");

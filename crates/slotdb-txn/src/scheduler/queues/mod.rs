@@ -142,6 +142,9 @@ impl Queues {
             }
             (Command::CloseBatch, _) => self.requested_batch_count = self.closed_batch_count + 1,
             (Command::CloseFurtherBatch, _) => self.requested_batch_count += 1,
+            (Command::ChangeMirror(setting), sequencer) => {
+                sequencer.as_mut().expect("the command follows Start").change_mirror(&setting, self.get_time())
+            }
             (Command::AdvanceState(_) | Command::AppendTick, _) => {}
         }
     }
