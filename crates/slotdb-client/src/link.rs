@@ -290,7 +290,8 @@ impl Link {
         let backoff = MIN_BACKOFF * (1 << (self.get_round_count() - 1).min(MAX_BACKOFF_DOUBLINGS));
         let jitter_percent = xxh3_64_with_seed(&self.seed.to_be_bytes(), self.connection_id.0) % 100;
         self.state = State::Closed { backoff_end: now + backoff + backoff * jitter_percent as u32 / 100 };
-        self.denial.take()
+        // The round may have started before the last handshake, and so have omitted that node.
+        self.denial.take_if(|_| self.failed_handshake_count >= self.node_order.len())
     }
 
     pub fn get_deadline(&self, needs_connection: bool) -> Instant {

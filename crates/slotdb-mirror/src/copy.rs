@@ -40,11 +40,11 @@ const MAX_UNPROVEN_REQUESTS: usize = 1024;
 /// It covers a PUT of 0.8 s. Each round of a mirror's node reads this many missing slots.
 const ASYNCHRONOUS_WINDOW: u32 = 8;
 /// Answers wait for a synchronous mirror, so it gets up to this many slots in each [`MIRROR_SLOT_INTERVAL`].
-const SYNCHRONOUS_SLOT_COUNT: u32 = 20;
-/// It covers a PUT of 160 ms at that rate. Slower ones make the slots larger.
-const SYNCHRONOUS_WINDOW: u32 = 32;
+const SYNCHRONOUS_SLOT_COUNT: u32 = 50;
+/// It covers a PUT of 128 ms at that rate. Slower ones make the slots larger.
+const SYNCHRONOUS_WINDOW: u32 = 64;
 /// Its slots repeat unconfirmed batches up to this rate of bytes, all of which cross regions.
-const SYNCHRONOUS_BYTES_PER_SECOND: u64 = 50_000_000;
+const SYNCHRONOUS_BYTES_PER_SECOND: u64 = 150_000_000;
 
 pub struct CopyTask<B> {
     pub primary: B,

@@ -571,3 +571,34 @@ fn automatic_failover_survives_the_loss_of_either_region() {
     wait_until("the mirror accepts writes", || put_briefly(&mirror, "3").exit_code == Some(0));
     assert_eq!(scan_values(&mirror, &["seats"]), json!([0, 20, 0]));
 }
+
+#[test]
+fn synchronous_leader_that_alone_loses_the_mirror_hands_over() {
+    let (regions, leader) = Regions::start();
+    let mut command = create_command(&regions.east, &regions.west, LIVE, &["bench", "node", "--listen", "127.0.0.1:0"]);
+    let follower = Server::start(command.env("SLOTDB_MIRROR_AWS_ACCESS_KEY_ID", "follower"));
+    run_client(&leader, &["mirror", "set", "--mode", "sync"]);
+    put_row(&follower, &["seats", "2", "20"]);
+    regions.cut_off_mirror();
+    for node in [&follower, &leader] {
+        wait_until("the node serves without the first one's access", || put_briefly(node, "3").exit_code == Some(0));
+    }
+}
+
+#[test]
+fn mirror_serves_no_watch_of_a_client_that_names_its_primary() {
+    let (regions, primary) = Regions::start();
+    let mirror = regions.start_mirror_node();
+    run_client(&primary, &["mirror", "set", "--mode", "sync"]);
+    let database_id = run_client(&primary, &["status"])[0]["database_id"].as_str().map(|id| id.parse().unwrap());
+    let position = Position(put_row(&primary, &["seats", "2", "20"]).as_u64().unwrap());
+    put_row(&primary, &["seats", "3", "30"]);
+    wait_until("the mirror's node has seat 3", || scan_values(&mirror, &["seats", "--stale"]) == json!([10, 20, 30]));
+    regions.west.runtime.block_on(async {
+        let options = ConnectOptions { database_id, ..Default::default() };
+        let database = Database::connect_lazily([mirror.addresses.clone()], options).unwrap();
+        let mut watch = database.watch("seats", slotdb::KeyRange::all(), position);
+        let result = tokio::time::timeout(Duration::from_secs(2), watch.next_change_set()).await;
+        assert!(result.is_err(), "the watch must wait for a primary, but has returned {result:?}");
+    });
+}

@@ -101,6 +101,13 @@ impl MirrorLink {
         self.reported_at.is_some_and(|reported_at| now - reported_at < RENEWAL_INTERVAL)
     }
 
+    /// Whether this node's latest read of the mirror's bucket has failed, or the next is overdue.
+    pub fn is_unreachable(&self, now: Instant) -> bool {
+        self.witnesses[WitnessLocation::Mirror as usize].as_ref().is_none_or(|(sent_at, reading)| {
+            matches!(reading, WitnessReading::Unavailable(_)) || now - *sent_at >= RENEWAL_INTERVAL * 3 / 2
+        })
+    }
+
     /// Whether the prefix holds nothing that a promotion could use.
     fn is_mirror_gone(&self) -> bool {
         let detached = WitnessReading::Found(WitnessStatus::Detached);

@@ -60,6 +60,7 @@ impl Node {
     pub(super) fn hand_over_if_due(&mut self, now: Instant) {
         let Role::Leader(leader) = &self.role else { return };
         let is_degraded = self.own_access.is_degraded() && now - leader.get_start_time() >= MIN_TENURE;
+        let is_degraded = is_degraded || self.lacks_mirror_access(now, now - leader.get_start_time());
         if let Some(successor_address) = leader.find_successor(now, self.is_drained || is_degraded, &self.timeouts) {
             tracing::info!(successor_address, is_drained = self.is_drained, is_degraded, "handing the leadership over");
             let follower = Follower::new_resigned(now, &self.config, successor_address);

@@ -112,6 +112,22 @@ impl Node {
         link.mode_controller.record_action(now);
     }
 
+    /// Whether a leader with `tenure` should hand over, because its answers wait for a mirror that another node may reach.
+    /// Requests to the mirror have no routes. Once the answers have stalled, the mirror itself has probably failed.
+    pub(super) fn lacks_mirror_access(&self, now: Instant, tenure: Duration) -> bool {
+        let (Some(link), Some(awaited_at)) = (&self.mirroring.link, self.mirroring.synchronous.awaited_at) else {
+            return false;
+        };
+        let silence = (now - link.progress.current_at.unwrap_or_default().max(awaited_at)).min(tenure);
+        match self.own_access.is_degraded() {
+            true => silence >= RENEWAL_INTERVAL / 2,
+            false => {
+                let is_due = !self.mirroring.synchronous.is_stalled || tenure >= super::handover::MIN_TENURE;
+                is_due && silence >= RENEWAL_INTERVAL && link.is_unreachable(now)
+            }
+        }
+    }
+
     /// Whether the clients should use another node, because this one hears nothing of the mirror.
     pub(super) fn lacks_mirror_reports(&self, now: Instant) -> bool {
         let has_report = self.mirroring.link.as_ref().is_some_and(|link| link.has_recent_report(now));

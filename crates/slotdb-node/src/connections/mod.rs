@@ -188,7 +188,18 @@ async fn run_handshake(
             context.statistics.outcomes.record_refused_connection();
         })
     };
-    let admission = connection.receive_hello_as(|hello| identity.select_id(hello), admit_hello).await?;
+    let mut selected_id = identity.database_id;
+    let select_id = |hello: &Hello| {
+        selected_id = identity.select_id(hello);
+        selected_id
+    };
+    let admission = connection.receive_hello_as(select_id, admit_hello).await?;
+    // The handshake keeps a client of the primary from giving up. A watch that it opened here could stop with the mirror.
+    if selected_id != identity.database_id
+        && matches!(*context.mirror_status.lock(), slotdb_format::model::MirrorStatus::Mirror { .. })
+    {
+        return Err(NetError::Io(std::io::ErrorKind::ConnectionAborted.into()));
+    }
     Ok((connection, admission))
 }
 

@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde::Deserialize;
 use slotdb::model::MirrorStatus;
-use slotdb::{Consistency, KeyRange, Position};
+use slotdb::{ConnectOptions, Consistency, Database, KeyRange, Position};
 use slotdb_emulator::{Fault, FaultId, FaultKind};
 use slotdb_testkit::{ServerProcess, Signal, create_command, create_node_command};
 use tokio::task::JoinSet;
@@ -144,7 +144,7 @@ impl Mirror {
     /// Waits for a promotion by the mirror's nodes, which any long fault can cause. The primary first loses the mirror,
     /// and after `delay` its own bucket, again and again. Returns the last time at which the mirror was not silent.
     async fn wait_for_promotion(&self, delay: Duration) -> anyhow::Result<u64> {
-        let client = Client::connect(&self.recorder, self.get_addresses(), SHORT_TIMEOUT)?;
+        let client = self.connect_to_mirror(self.get_addresses())?;
         let (mut fault_ids, mut last_change) = (self.add_faults(create_outage(FaultKind::Refuse))?, (Position(0), 0));
         let (mut next_step_at, deadline) = (Instant::now() + delay / 2, Instant::now() + delay + HEALTHY_TIMEOUT * 2);
         let mut start_us = self.recorder.get_time_us();
@@ -214,6 +214,12 @@ impl Mirror {
         Ok(())
     }
 
+    /// A client that names no database, and so is served before the promotion.
+    fn connect_to_mirror(&self, addresses: Vec<String>) -> slotdb::Result<Client> {
+        let options = ConnectOptions { timeout: SHORT_TIMEOUT, ..self.recorder.connect_options.clone() };
+        Ok(Client::new(&self.recorder, Database::connect_lazily(addresses, options)?))
+    }
+
     fn get_addresses(&self) -> Vec<String> {
         self.nodes.lock().iter().map(|(address, _)| address.clone()).collect()
     }
@@ -227,7 +233,7 @@ impl Mirror {
     ) -> anyhow::Result<Vec<Client>> {
         let (mut seeds, mut clients) = (StdRng::seed_from_u64(self.options.seed.rotate_left(7)), Vec::new());
         for (address, table) in self.get_addresses().into_iter().zip(TABLES) {
-            let client = Client::connect(&self.recorder, vec![address], SHORT_TIMEOUT)?;
+            let client = self.connect_to_mirror(vec![address])?;
             let rng = StdRng::from_rng(&mut seeds);
             tasks.spawn(workload::run_reader(client.clone(), Consistency::Stale, rng, stop.clone()));
             tasks.spawn(client.clone().run_watch(table, stop.clone()));
