@@ -16,6 +16,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [References in entries, layers and reads](references.md)
 - [Region mirror: the rules, checked on the real log](region-mirror.md)
 - [The asynchronous mirror](asynchronous-mirror.md)
+- [The synchronous mirror, and automatic failover](synchronous-mirror.md)
 
 ## Leadership and failover
 

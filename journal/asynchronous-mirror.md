@@ -63,3 +63,25 @@ so above about 100 MB/s the next step is to overlap those, or to copy the segmen
 
 Each run read the whole backup back, so its cost grew with the backup. It now reads back what it wrote, and finds the older objects in a listing. Damage inside those is left to `verify`.
 `--retain-days` deletes only tables that the source no longer has: a table has the same name in every copy, so a late DELETE could otherwise damage another one.
+
+## Overlapping the copy's steps
+
+The copy read a slot's segments from the bucket, compressed it, and only then began the next. It now prepares up to 16 slots of 8 MiB at once on low-priority threads, and reads the values from the memory of the nodes that wrote them.
+The two changes were not measured apart. `--warmup 3 --duration 8` on an idle machine of 32 cores, median and range of three runs:
+
+| Load | Hold p50 | Hold p99 | Mirror lag p99, ms |
+|---|---|---|---|
+| `--preset national --scale 0.3`, no mirror | 30.9 (30.5 to 32.9) | 40.9 (39.8 to 44.0) | |
+| With `--mirror async` | 31.3 (31.0 to 31.8) | 41.4 (41.2 to 43.2) | 484 (349 to 599) |
+| `--order-bytes 4000 --rate 60000 --mirror async` | 44 (44 to 60) | 61 (59 to 131) | 234 (227 to 807) |
+
+The last row had 2,193 ms before, in one run on a busier machine. With `--fault region-loss` under the preset, 118 ms (68 to 144) of writes were lost, and the mirror sold again 2.3 s (2.2 to 3.5) after the start of `promote`.
+That time follows the log since the mirror's last checkpoint. It was not measured on a large database.
+
+## Outages that needed an operator
+
+| Problem | Options | Chosen |
+|---|---|---|
+| A primary that restarts while the mirror is unreachable serves nothing | Serving after a timeout, or by the age of the lease, lets a region that returns sell again: with two buckets, the two cases look the same to it | A second witness in a third bucket. A promotion raises both, and a node reads either |
+| A mirror behind the retention or a purge cannot continue | Seeding it again in place must exclude its nodes' collection and the leader's claims | The primary keeps the history that the mirror lacks |
+| An interrupted `mirror add` needs a new prefix | | The witness is written first, and shows whose the unfinished copy is. The setting is logged before the copy, so the retention cannot pass it |
