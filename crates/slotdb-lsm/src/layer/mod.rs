@@ -6,6 +6,7 @@
 
 mod hash_index;
 mod order;
+mod prefix_list;
 mod ranges;
 mod rows;
 

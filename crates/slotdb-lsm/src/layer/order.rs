@@ -11,6 +11,7 @@ use slotdb_format::block::RowBlock;
 use slotdb_format::key_prefix::encode_key_prefix;
 use slotdb_format::model::KeyRange;
 
+use super::prefix_list::PrefixList;
 use super::rows::RowId;
 
 /// A leaf has a bit for each key.
@@ -25,6 +26,8 @@ pub struct KeyOrder {
     unsorted: VecDeque<RowId>,
     /// The newest row in any leaf.
     pub last_id: RowId,
+    /// Of the first rows of `unsorted`. Empty once there is a leaf.
+    pub(super) prefixes: PrefixList,
 }
 
 #[derive(Default)]
@@ -71,6 +74,19 @@ impl KeyOrder {
         self.unsorted.front().copied()
     }
 
+    /// Whether a scan should search `prefixes`, and sort nothing.
+    pub fn may_search(&self) -> bool {
+        self.leaves.is_empty() && self.prefixes.may_search(self.unsorted.len())
+    }
+
+    pub fn count_unsorted_below(&self, end_id: RowId) -> usize {
+        self.unsorted.partition_point(|id| *id < end_id)
+    }
+
+    pub fn get_unsorted(&self, index: usize) -> RowId {
+        self.unsorted[index]
+    }
+
     /// The caller passes the result to [`Self::sort_key`].
     pub fn take_unsorted_below(&mut self, end_id: RowId) -> Option<RowId> {
         self.unsorted.pop_front_if(|id| *id < end_id)
@@ -82,12 +98,14 @@ impl KeyOrder {
 
     /// Makes `id` the row of `key` in its leaf, and discards the leaf's block.
     pub fn sort_key(&mut self, key: TreeKey, id: RowId, is_removal: bool) -> MemoryChange {
+        let prefix_bytes =
+            if self.leaves.is_empty() { std::mem::take(&mut self.prefixes).get_memory_bytes() } else { 0 };
         let leaf = match self.leaves.range_mut(..=&key).next_back() {
             Some((_, leaf)) => leaf,
             None => self.leaves.entry(TreeKey::default()).or_default(),
         };
         (leaf.last_id, self.last_id) = (id, id);
-        let freed_bytes = leaf.block.take().flatten().map_or(0, |block| block.get_memory_bytes());
+        let freed_bytes = prefix_bytes + leaf.block.take().flatten().map_or(0, |block| block.get_memory_bytes());
         let (capacity, mut added_bytes) = (leaf.keys.capacity(), 0);
         let found = leaf.keys.binary_search_by(|(other, _)| other.cmp(&key));
         let (Ok(index) | Err(index)) = found;

@@ -1,7 +1,7 @@
 //! Scans and range checks of a layer.
 //!
 //! Keys are put in order by the readers that need them, in steps of bounded cost, so a table that is only
-//! written and read by key is never sorted. A call that cannot finish in bounded time returns [`Unsorted`].
+//! written and read by key is never sorted, nor is one with only a few narrow scans. A call that cannot finish in bounded time returns [`Unsorted`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +22,8 @@ use crate::{Run, ScanRequest, yield_once};
 /// One sorting step assigns this many rows to their keyspaces and sorts this many keys: about 0.1 ms.
 const ASSIGNED_ROWS_PER_STEP: usize = 8192;
 const SORTED_KEYS_PER_STEP: usize = 256;
+/// Instead of sorting, it may list the prefixes of this many keys.
+const LISTED_KEYS_PER_STEP: usize = 2048;
 /// At least 2, so that a scan resumes at a leaf that starts inside its range.
 const LEAVES_PER_LOCK: usize = 32;
 /// The leaves of removals that one [`Layer::read_block`] skips: about 10 µs.
@@ -68,7 +70,16 @@ impl Layer {
         let Some(mut range) = TreeRange::new(&request.range) else { return Ok(None) };
         let mut skipped_count = 0;
         loop {
-            let orders = self.lock_sorted(request.keyspace, end_id)?;
+            let mut orders = self.orders.read();
+            if !orders.is_sorted(request.keyspace, end_id) {
+                let may_search = orders.keyspaces.get(&request.keyspace).is_none_or(KeyOrder::may_search);
+                drop(orders);
+                if may_search && let Some(ids) = self.search_unsorted(request, end_id)? {
+                    let (block, is_last) = self.build_first_block(ids.into_iter(), request.is_reverse, position);
+                    return Ok(BlockSlice::new(block, request.keyspace, &request.range, is_last));
+                }
+                orders = self.lock_sorted(request.keyspace, end_id)?;
+            }
             let Some(order) = orders.keyspaces.get(&request.keyspace) else { return Ok(None) };
             let mut leaves = iter_in_scan_order(order.iter_leaves(&range), request.is_reverse).peekable();
             // Leaves with only later rows give nothing, and a scan at an old position may cross many.
@@ -170,6 +181,39 @@ impl Layer {
         leaves.next().is_none().then_some(changes)
     }
 
+    /// The newest row below `end_id` of each key in `request.range`, in key order. `None` if the keyspace must be sorted.
+    fn search_unsorted(&self, request: &ScanRequest, end_id: RowId) -> Result<Option<Vec<RowId>>, Unsorted> {
+        let mut orders = self.orders.write();
+        self.assign_rows(&mut orders);
+        let is_assigned = orders.assigned_end >= end_id;
+        let order = orders.keyspaces.entry(request.keyspace).or_default();
+        if !order.may_search() {
+            return Ok(None);
+        }
+        let (key_count, listed_count) = (order.count_unsorted_below(end_id), order.prefixes.get_key_count());
+        let indexes = listed_count..key_count.min(listed_count + LISTED_KEYS_PER_STEP);
+        let rows: Vec<_> = indexes.map(|index| self.rows.get(order.get_unsorted(index))).collect();
+        rows.iter().for_each(|row| prefetch_bytes(&row.get_bytes()[..1]));
+        let previous_bytes = order.prefixes.get_memory_bytes();
+        rows.iter().for_each(|row| order.prefixes.append_key(row.get_key()));
+        self.memory_bytes.fetch_add(order.prefixes.get_memory_bytes() - previous_bytes, Relaxed);
+        if !is_assigned || order.prefixes.get_key_count() < key_count {
+            RwLockWriteGuard::unlock_fair(orders);
+            return Err(Unsorted);
+        }
+        order.prefixes.record_search();
+        let orders = RwLockWriteGuard::downgrade(orders);
+        let order = &orders.keyspaces[&request.keyspace];
+        let Some(indexes) = order.prefixes.find_matches(&request.range, key_count) else { return Ok(None) };
+        let mut newest_ids = BTreeMap::new();
+        for row in indexes.into_iter().map(|index| self.rows.get(order.get_unsorted(index))) {
+            if request.range.contains_encoded(row.get_key()) {
+                newest_ids.insert(row.get_key(), row.id);
+            }
+        }
+        Ok(Some(newest_ids.into_values().collect()))
+    }
+
     /// Locks the orders if at most one step sorts every row of `keyspace` below `end_id`.
     fn lock_sorted(&self, keyspace: KeyspaceId, end_id: RowId) -> Result<RwLockReadGuard<'_, KeyOrders>, Unsorted> {
         let orders = self.orders.read();
@@ -186,14 +230,20 @@ impl Layer {
         Err(Unsorted)
     }
 
-    fn run_sorting_step(&self, orders: &mut KeyOrders, keyspace: KeyspaceId, end_id: RowId) {
-        let (mut added_bytes, mut freed_bytes) = (0, 0);
-        let layer_end_id = self.get_end_id();
+    /// Adds one step's rows to the orders of their keyspaces.
+    fn assign_rows(&self, orders: &mut KeyOrders) {
+        let (mut added_bytes, layer_end_id) = (0, self.get_end_id());
         let mut unassigned = self.rows.iter(orders.assigned_end, layer_end_id);
         for row in unassigned.by_ref().take(ASSIGNED_ROWS_PER_STEP) {
             added_bytes += orders.keyspaces.entry(row.get_keyspace()).or_default().add_unsorted(row.id);
         }
         orders.assigned_end = unassigned.next().map_or(layer_end_id, |row| row.id);
+        self.memory_bytes.fetch_add(added_bytes, Relaxed);
+    }
+
+    fn run_sorting_step(&self, orders: &mut KeyOrders, keyspace: KeyspaceId, end_id: RowId) {
+        let (mut added_bytes, mut freed_bytes) = (0, 0);
+        self.assign_rows(orders);
         if let Some(order) = orders.keyspaces.get_mut(&keyspace) {
             let ids = std::iter::from_fn(|| order.take_unsorted_below(end_id)).take(SORTED_KEYS_PER_STEP);
             let rows: Vec<_> = ids.map(|id| self.rows.get(id)).collect();

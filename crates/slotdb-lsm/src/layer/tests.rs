@@ -100,6 +100,59 @@ proptest! {
     }
 }
 
+/// The keys and versions in `range` at `position`, in scan order.
+fn scan_versions(layer: &Layer, range: KeyRange, is_reverse: bool, position: u64) -> Vec<(Bytes, u64)> {
+    let (mut request, mut versions) = (ScanRequest { keyspace: TABLE, range, is_reverse, limit: 1000 }, Vec::new());
+    loop {
+        let Ok(slice) = layer.read_block(&request, Position(position), Some(&[])) else { continue };
+        let Some(slice) = slice else { return versions };
+        let get_version = |index| (slice.block.share_key(index), slice.block.get_record(index).unwrap().version.0);
+        let rows = Vec::from_iter(slice.indexes.clone().map(get_version));
+        versions.extend(if is_reverse { Vec::from_iter(rows.into_iter().rev()) } else { rows });
+        let last_key = &versions.last().unwrap().0;
+        match (slice.is_last, is_reverse) {
+            (true, _) => return versions,
+            (false, true) => request.range.end = last_key.clone(),
+            (false, false) => request.range.start = crate::get_successor(last_key),
+        }
+    }
+}
+
+proptest! {
+    /// The keys differ within, at and after the end of a prefix.
+    #[test]
+    fn scans_of_an_unsorted_layer_match_a_list_of_the_writes(
+        shared_length in 0..9usize,
+        steps in vec((vec(vec(0..3u8, 0..4), 1..30), [vec(0..3u8, 0..4), vec(0..3u8, 0..4)], 0..100u64, any::<bool>()), 1..8),
+    ) {
+        let (layer, mut keys) = (Layer::new(Position(0), 0), Vec::<Bytes>::new());
+        let to_key = |suffix: &Vec<u8>| Bytes::from([&vec![7; shared_length][..], suffix].concat());
+        for (suffixes, bounds, percent, is_reverse) in steps {
+            let entries = suffixes.iter().map(|suffix| vec![StateKey { keyspace: TABLE, key: to_key(suffix) }]);
+            layer.append_batch(&create_batch(keys.len() as u64 + 1, entries));
+            keys.extend(suffixes.iter().map(to_key));
+            let range = KeyRange { start: to_key(&bounds[0]), end: to_key(&bounds[1]) };
+            let (position, mut newest) = (keys.len() as u64 * percent / 99, BTreeMap::new());
+            newest.extend(keys.iter().cloned().zip(1..=position).filter(|(key, _)| range.contains_encoded(key)));
+            let expected = if is_reverse { Vec::from_iter(newest.into_iter().rev()) } else { Vec::from_iter(newest) };
+            prop_assert_eq!(scan_versions(&layer, range, is_reverse, position), expected);
+        }
+    }
+}
+
+#[test]
+fn a_large_keyspace_is_sorted_only_for_many_scans_or_a_wide_one() {
+    for (scan_count, width, is_sorted) in [(50, 1, false), (100, 1, true), (1, 100, true)] {
+        let layer = create_large_layer(20_000);
+        for number in 1..=scan_count {
+            let versions = scan_versions(&layer, create_range(2 * number, 2 * (number + width)), false, 20_000);
+            assert_eq!((versions.len(), versions[0].1), (width as usize, number.into()));
+        }
+        let request = ScanRequest { keyspace: TABLE, range: create_range(0, 1), is_reverse: false, limit: 1 };
+        assert_eq!(layer.scan(&request, Position(20_000)).is_ok(), is_sorted, "{scan_count} scans of {width} keys");
+    }
+}
+
 #[test]
 fn keys_with_equal_fingerprints_stay_distinct() {
     let mut memory = EmptyIndex::default();
