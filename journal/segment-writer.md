@@ -53,6 +53,6 @@ The 2,100 fixed seeds then wrote 77,360 segments and deleted 56,202, of which 27
 ## Open
 
 - Route `direct` does not use segments, so rules 10 and 11 exist only in the model.
-- The inbox has no references. A node without a leader writes its orders both to segments and inline to the inbox, from which the leader logs them inline.
+- The inbox has no references. A node without a leader writes its orders inline to the inbox, from which the leader logs them inline.
 - A rejection whose row is in an unreadable segment closes its connection, as one whose table is unreadable does.
 - Each collection lists `segments/`, which adds 15 requests an hour to an idle database.

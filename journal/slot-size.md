@@ -40,10 +40,28 @@ Probes at the brief's load cost 1.9 at p99 on `brief`, so repeats of up to 64 Ki
 
 ## Real nodes
 
-RESULTS
+| Build | Holds | Confirmation p99 | Order p99 | Batches/s | Node cores |
+|---|---|---|---|---|---|
+| Before; cold | 187 / 388 | 1,911 | 493 | 50-110 | 14.9 |
+| The cost of size; cold | 146 / 322 | 608 | 435 | 100-190 | 14.9 |
+| And no wait for small stages, with the changes of [the write path](write-path.md) | 60 / 108 | 107 | 224 | 450-580 | 13.2 |
+| And the other two changes; cold | 75 / 210 | 212 | 299 | 250-460 | 12.8 |
+
+**The rows do not isolate the changes.** "Cold" is the first run on a fresh machine, whose memory is touched for the first time; that was noticed too late, and only those three rows compare with each other.
+In the last one the byte limit still fell to 44 kB once. The pair below differs by the last two changes, and by other work on clients and reads:
+
+| Case | Before them | With them |
+|---|---|---|
+| `national-0.55` | 42.7 / 68.9 at 800 batches/s | 38.9 / 61.7 at 815-865 |
+| 1,000,000 small writes/s on `brief` | 291 / 1,135 at 45 | 174 / 634 at 75-110 |
+| `orders-2kb-300000` | 83 / 325 | 57 / 285 |
+| The brief's load | | 40.7 / 53.7 |
+| `--link-mbit 200 --workers 12` | | 52.8 / 76.9 |
 
 ## Open
 
+- The second request did not give 1,000 slots a second. The node's thread issues the requests, and by its CPU time it spends milliseconds in each burst of commits. The next step is a request with a due time, which the sequencer keeps by its own clock.
+- On a saturated machine, as at scale 1 with reads and watches, the leader still falls to 45-260 batches a second, and holds take 398 / 778.
 - From 30 MB/s on, the byte limit leaves 3.5 copies on `s3`: 43 / 131 in the model, against 39 / 57 with six. On `degraded` at 30 MB/s, p99 in the model rose from 370 to 715; at 8, 14 and 50 MB/s it fell.
 - On `s3` a log of over 8 MB/s now takes 1,000 PUTs a second instead of 370 to 800. `--slot-interval-ms` still caps that.
 - A leader with zonal buckets requests one batch at a time.
