@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use slotdb::{Database, KeyRange, Scan, TransactionBuilder};
+use slotdb::{Database, KeyRange, Position, Scan, TransactionBuilder};
 
 use crate::store::*;
 
@@ -122,5 +122,10 @@ fn a_purge_passes_no_subscription_that_is_created_beside_it() {
             assert!(position >= purge_position.max(start.unwrap()), "round {round}: {position} < {purge_position}");
             consumer.drop_subscription("warehouse").await.unwrap();
         }
+        let position = administrator.start_purge(None).await.unwrap();
+        let error = consumer.open_subscription("late", ["orders"], Some(Position(position.0 - 1))).await.unwrap_err();
+        assert!(error.to_string().contains("precedes the purge"), "{error}");
+        assert_eq!(consumer.list_subscriptions().await.unwrap(), []);
+        assert_eq!(consumer.open_subscription("late", ["orders"], Some(position)).await.unwrap(), position);
     });
 }

@@ -32,8 +32,9 @@ pub(super) fn check_subscriptions(view: &mut View<'_, '_>, position: Position) -
                 None => format!("of table {SUBSCRIPTION_TABLE:?} has no valid position"),
             };
             return Err(InvalidInput(format!(
-                "cannot purge up to position {position}: subscription {} {problem}; purge again with release 0.5 or \
-                 later, which waits for it, or drop it, or use --force",
+                "cannot purge up to position {position}: subscription {} {problem}; let its consumer catch up and \
+                 purge again, or drop it, or use --force. The command of release 0.4.0 can do only the first, with \
+                 --before-position",
                 row.key
             ))
             .into());

@@ -84,12 +84,17 @@ impl Database {
         loop {
             match database.get(SUBSCRIPTION_TABLE, name).await?.row.as_ref().map(Subscription::parse).transpose()? {
                 Some(stored) if stored.tables == new.tables => {
-                    // A purge may have been logged between the read of the log's end and the creation.
-                    if is_new && start.is_none() {
-                        let purge_position = database.get_retention().await?.purge_position;
-                        if purge_position > stored.position {
+                    // The leader checks only the subscriptions that exist when it logs a purge.
+                    if is_new
+                        && let purge_position = database.get_retention().await?.purge_position
+                        && purge_position > stored.position
+                    {
+                        let Some(start) = start else {
                             return self.acknowledge_subscription(name, purge_position).await.map(|()| purge_position);
-                        }
+                        };
+                        self.drop_subscription(name).await?;
+                        let message = format!("position {start} precedes the purge at position {purge_position}");
+                        return Err(InvalidInput(message).into());
                     }
                     return Ok(stored.position);
                 }
