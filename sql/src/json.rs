@@ -30,7 +30,10 @@ pub fn list_elements(text: &str) -> serde_json::Result<Vec<&str>> {
 
 /// `None` if `text` is not a JSON string.
 pub fn decode_string(text: &str) -> Option<Cow<'_, str>> {
-    text.starts_with('"').then(|| serde_json::from_str(text).ok().map(|JsonString(content)| content))?
+    match text.strip_prefix('"')?.strip_suffix('"') {
+        Some(content) if !content.bytes().any(|byte| matches!(byte, ..b' ' | b'"' | b'\\')) => Some(content.into()),
+        _ => serde_json::from_str(text).ok().map(|JsonString(content)| content),
+    }
 }
 
 /// A number as `mantissa / 10^scale`, with the least scale that is not negative.
@@ -43,6 +46,28 @@ pub struct ScaledNumber {
 impl ScaledNumber {
     /// `None` if `text` is not a number, or if the mantissa overflows.
     pub fn parse(text: &str) -> Option<Self> {
+        Self::parse_short(text).or_else(|| Self::parse_long(text))
+    }
+
+    /// Accepts only a number without an exponent that fits in 64 bits.
+    fn parse_short(text: &str) -> Option<Self> {
+        let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
+        (digits.len() <= 18 && digits.first()?.is_ascii_digit()).then_some(())?;
+        let (mut mantissa, mut scale) = (0i64, 0);
+        for (index, byte) in digits.iter().enumerate() {
+            match byte {
+                b'0'..=b'9' => mantissa = mantissa * 10 + i64::from(byte - b'0'),
+                b'.' if scale == 0 => scale = (digits.len() - index - 1) as u32,
+                _ => return None,
+            }
+        }
+        while scale > 0 && mantissa % 10 == 0 {
+            (mantissa, scale) = (mantissa / 10, scale - 1);
+        }
+        Some(Self { mantissa: if text.starts_with('-') { -mantissa } else { mantissa }.into(), scale })
+    }
+
+    fn parse_long(text: &str) -> Option<Self> {
         let (digits, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
         let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
         let fraction = fraction.trim_end_matches('0');

@@ -227,6 +227,11 @@ impl RowBlock {
         self.has_separated_records
     }
 
+    #[inline]
+    pub fn has_referenced_records(&self) -> bool {
+        self.has_referenced_records
+    }
+
     pub fn get_entry_count(&self) -> usize {
         self.entries.len()
     }

@@ -134,6 +134,7 @@ impl<'a> Scanner<'a> {
         self
     }
 
+    #[inline]
     pub fn has_reached_byte_limit(&self) -> bool {
         self.remaining_bytes == 0
     }
@@ -226,11 +227,16 @@ impl<'a> Scanner<'a> {
         // Oldest first, so that each layer knows the next key of the sources below it.
         seeks.sort_unstable_by_key(|seek| Reverse(seek.source_index));
         let run_seeks = &seeks[..seeks.partition_point(|seek| seek.source_index >= layers.len())];
-        let reads = run_seeks.iter().map(|seek| {
+        let mut reads = run_seeks.iter().map(|seek| {
             let is_sequential = seek.crossed_block_count >= SEQUENTIAL_BLOCK_COUNT;
             reader.read_block(seek.source_index - layers.len(), &seek.request, is_sequential)
         });
-        let mut run_slices = try_join_all(reads).await?.into_iter();
+        // After the first blocks there is usually one read, which needs no join.
+        let only_slice = match reads.len() {
+            1 if let Some(read) = reads.next() => Some(read.await?),
+            _ => None,
+        };
+        let mut run_slices = only_slice.into_iter().chain(try_join_all(reads).await?);
         for seek in seeks.drain(..) {
             let slice = match run_slices.next() {
                 Some(slice) => slice,
@@ -258,9 +264,9 @@ impl<'a> Scanner<'a> {
         &mut self,
         visit: &mut impl FnMut(&RowBlock, usize) -> ControlFlow<()>,
     ) -> ControlFlow<Interruption> {
-        while self.seeks.is_empty()
-            && let [first, others @ ..] = &self.cursors[..]
-        {
+        while self.seeks.is_empty() && !self.cursors.is_empty() {
+            self.visit_run(visit)?;
+            let [first, others @ ..] = &self.cursors[..] else { unreachable!("a run ends before its block") };
             let (block, inlined);
             let index = if first.slice.block.get_referenced_record(first.index).is_some()
                 && self.reader.get_read_depth() == ReadDepth::Values
@@ -287,8 +293,27 @@ impl<'a> Scanner<'a> {
         ControlFlow::Continue(())
     }
 
-    /// The cursors after `index` are in order, and those before it do not follow it.
+    /// Visits the entries of the first cursor that its next entry shows to precede all other cursors. They need no merge.
     #[inline]
+    fn visit_run(&mut self, visit: &mut impl FnMut(&RowBlock, usize) -> ControlFlow<()>) -> ControlFlow<Interruption> {
+        let [first, others @ ..] = &mut self.cursors[..] else { return ControlFlow::Continue(()) };
+        let block = &*first.slice.block;
+        if self.request.is_reverse || self.remaining_bytes == 0 || block.has_referenced_records() {
+            return ControlFlow::Continue(());
+        }
+        while first.index + 1 < first.slice.indexes.end {
+            let (index, next_prefix) = (first.index, block.get_key_prefix(first.index + 1));
+            if others.first().is_some_and(|other| next_prefix.compare(other.key_prefix, || Ordering::Equal).is_ge()) {
+                break;
+            }
+            (first.index, first.key_prefix) = (index + 1, next_prefix);
+            visit(block, index).map_break(|()| Interruption::Finished(Bytes::copy_from_slice(block.get_key(index))))?;
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// The cursors after `index` are in order, and those before it do not follow it.
+    #[inline(always)]
     fn advance_cursor(&mut self, index: usize) {
         let cursor = &mut self.cursors[index];
         let next_index = if self.request.is_reverse { cursor.index.wrapping_sub(1) } else { cursor.index + 1 };
@@ -326,7 +351,7 @@ impl<'a> Scanner<'a> {
     }
 
     /// Moves one cursor past those that precede it. It usually stays, because neighbouring keys tend to share a source.
-    #[inline]
+    #[inline(always)]
     fn reorder_cursor(&mut self, mut index: usize) {
         while let [cursor, next, ..] = &mut self.cursors[index..] {
             let ordering = if self.request.is_reverse { next.compare_key(cursor) } else { cursor.compare_key(next) };
@@ -350,6 +375,7 @@ impl Cursor {
     }
 }
 
+#[inline]
 pub fn break_if(condition: bool) -> ControlFlow<()> {
     if condition { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
 }

@@ -1,5 +1,6 @@
 //! Converts rows to a record batch. A value that its column cannot hold exactly is an error.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
@@ -9,10 +10,11 @@ use datafusion::arrow::array::{
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::error::DataFusionError;
 use slotdb::json::JsonKey;
+use slotdb::model::json::visit_members;
 use slotdb::model::{KeyPartRef, Name};
-use slotdb::{Key, Row, Value};
+use slotdb::{Key, RowRef};
 
-use super::columns::{Column, ColumnType, Source, visit_fields};
+use super::columns::{Column, ColumnType, Source, create_json_error};
 use crate::error::{ErrorKind, Result, SqlError};
 use crate::json::{ScaledNumber, decode_string};
 
@@ -21,7 +23,7 @@ pub struct BatchEncoder {
     pub schema: SchemaRef,
     table: Name,
     columns: Vec<Column>,
-    /// The fields to read, sorted by name, with the index of each one's column. An ambiguous name has none.
+    /// The fields to read, sorted by the length of the name and then by the name, with the index of each one's column. An ambiguous name has none.
     fields: Vec<(String, Option<usize>)>,
 }
 
@@ -31,7 +33,7 @@ impl BatchEncoder {
         let field_columns = columns.iter().enumerate().filter(|(_, column)| column.source == Source::Field);
         let mut fields = Vec::from_iter(field_columns.map(|(index, column)| (column.name.clone(), Some(index))));
         fields.extend(ambiguous_names.into_iter().map(|name| (name, None)));
-        fields.sort();
+        fields.sort_by_cached_key(|(name, _)| (name.len(), name.clone()));
         let schema = Arc::new(Schema::new(Vec::from_iter(columns.iter().map(Column::to_field))));
         Self { schema, table, columns, fields }
     }
@@ -44,17 +46,9 @@ impl BatchEncoder {
         self.columns.iter().any(|column| column.source == Source::Value)
     }
 
-    pub fn encode_rows(&self, rows: &[Row]) -> Result<RecordBatch> {
-        let mut builders = Vec::from_iter(self.columns.iter().map(ColumnBuilder::new));
-        let mut field_texts = vec![None; self.columns.len()];
-        for row in rows {
-            self.read_fields(row, &mut field_texts)?;
-            for ((column, builder), text) in self.columns.iter().zip(&mut builders).zip(&mut field_texts) {
-                let text = text.take();
-                builder.append_cell(column.source, row, text).ok_or_else(|| self.describe_misfit(column, row, text))?;
-            }
-        }
-        self.create_batch(builders.into_iter().map(ColumnBuilder::finish).collect(), rows.len())
+    pub fn start_batch(&self) -> BatchBuilder<'_> {
+        let builders = Vec::from_iter(self.columns.iter().map(ColumnBuilder::new));
+        BatchBuilder { encoder: self, field_ranges: vec![None; builders.len()], builders, row_count: 0 }
     }
 
     pub fn create_batch(&self, arrays: Vec<ArrayRef>, row_count: usize) -> Result<RecordBatch> {
@@ -62,29 +56,32 @@ impl BatchEncoder {
         Ok(RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options).map_err(DataFusionError::from)?)
     }
 
-    fn read_fields<'a>(&self, row: &'a Row, field_texts: &mut [Option<&'a str>]) -> Result<()> {
-        if self.fields.is_empty() {
-            return Ok(());
-        }
+    /// Locates the field of each column in `text`, the JSON of `row`.
+    fn find_fields(&self, row: RowRef<'_>, text: &str, field_ranges: &mut [Option<Range<usize>>]) -> Result<()> {
         let mut ambiguous_name = None;
-        visit_fields(row, |name, text| {
-            match self.fields.binary_search_by(|(field, _)| field.as_str().cmp(name)).map(|index| &self.fields[index]) {
+        visit_members(text.as_bytes(), |name, field| {
+            let order =
+                |(field, _): &(String, _)| field.len().cmp(&name.len()).then_with(|| field.as_bytes().cmp(name));
+            match self.fields.binary_search_by(order).map(|index| &self.fields[index]) {
                 // Of duplicate members, the last counts.
-                Ok((_, Some(index))) => field_texts[*index] = Some(text).filter(|text| *text != "null"),
+                Ok((_, Some(index))) => {
+                    let start = field.as_ptr().addr() - text.as_ptr().addr();
+                    field_ranges[*index] = (field != b"null").then(|| start..start + field.len());
+                }
                 Ok((name, None)) => ambiguous_name = Some(name),
                 Err(_) => {}
             }
-        })?;
+        });
         let Some(name) = ambiguous_name else { return Ok(()) };
         Err(ErrorKind::Planning.with_message(format!(
             "the name {name:?} is ambiguous: it is a column of another table, and row {} of table {:?} has such a \
              field, which was not sampled; qualify the name with its table",
-            format_key(&row.key),
+            format_key(row.key),
             self.table
         )))
     }
 
-    fn describe_misfit(&self, column: &Column, row: &Row, text: Option<&str>) -> SqlError {
+    fn describe_misfit(&self, column: &Column, row: RowRef<'_>, text: Option<&str>) -> SqlError {
         let expected = match column.column_type {
             ColumnType::Integer => "a 64-bit integer".to_owned(),
             ColumnType::Decimal { precision, scale } => format!("a numeric({precision}, {scale})"),
@@ -100,14 +97,49 @@ impl BatchEncoder {
             (_, Some(text)) => format!(", but {text:.60}; _value->>'{}' reads it as text", name.replace('\'', "''")),
             _ => String::new(),
         };
-        let (key, table) = (format_key(&row.key), &self.table);
+        let (key, table) = (format_key(row.key), &self.table);
         ErrorKind::Data.with_message(format!("in row {key} of table {table:?}, {name:?} is not {expected}{detail}"))
     }
 }
 
+pub struct BatchBuilder<'a> {
+    encoder: &'a BatchEncoder,
+    builders: Vec<ColumnBuilder>,
+    /// For each column. All are `None` between rows.
+    field_ranges: Vec<Option<Range<usize>>>,
+    row_count: usize,
+}
+
+impl BatchBuilder<'_> {
+    pub fn append_row(&mut self, row: RowRef<'_>) -> Result<()> {
+        let Self { encoder, builders, field_ranges, row_count } = self;
+        let mut text = "";
+        if row.is_json && !encoder.fields.is_empty() {
+            text = str::from_utf8(row.value).map_err(|_| create_json_error(&row.to_row()))?;
+            encoder.find_fields(row, text, field_ranges)?;
+        }
+        for ((column, builder), range) in encoder.columns.iter().zip(builders).zip(field_ranges) {
+            let field = range.take().map(|range| &text[range]);
+            builder
+                .append_cell(column.source, row, field)
+                .ok_or_else(|| encoder.describe_misfit(column, row, field))?;
+        }
+        *row_count += 1;
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<RecordBatch> {
+        self.encoder.create_batch(self.builders.into_iter().map(ColumnBuilder::finish).collect(), self.row_count)
+    }
+}
+
+fn copy_key(key: &[u8]) -> Key {
+    Key::from_encoded(key.to_vec().into())
+}
+
 /// Always a JSON array, so that `_key->>0` is the first part of any key.
-fn format_key(key: &Key) -> String {
-    let text = serde_json::to_string(&JsonKey(key.clone())).expect("a node returns well-formed keys");
+fn format_key(key: &[u8]) -> String {
+    let text = serde_json::to_string(&JsonKey(copy_key(key))).expect("a node returns well-formed keys");
     if text.starts_with('[') { text } else { format!("[{text}]") }
 }
 
@@ -138,20 +170,18 @@ impl ColumnBuilder {
     }
 
     /// `None` if the value does not fit.
-    fn append_cell(&mut self, source: Source, row: &Row, field_text: Option<&str>) -> Option<()> {
+    fn append_cell(&mut self, source: Source, row: RowRef<'_>, field_text: Option<&str>) -> Option<()> {
         match (source, self) {
             (Source::Field, builder) if let Some(text) = field_text => builder.append_json(text)?,
-            (Source::KeyPart(index), builder) if let Some(part) = row.key.decode_parts().nth(index) => {
+            (Source::KeyPart(index), builder) if let Some(part) = copy_key(row.key).decode_parts().nth(index) => {
                 builder.append_key_part(part.ok()?)?;
             }
             (Source::Field | Source::KeyPart(_), builder) => builder.append_null(),
-            (Source::Key, Self::Json(builder)) => builder.append_value(format_key(&row.key)),
-            (Source::Value, Self::Json(builder)) if let Value::Json(text) = &row.value => {
-                builder.append_value(str::from_utf8(text).ok()?);
+            (Source::Key, Self::Json(builder)) => builder.append_value(format_key(row.key)),
+            (Source::Value, Self::Json(builder)) if row.is_json => {
+                builder.append_value(str::from_utf8(row.value).ok()?)
             }
-            (Source::Value, Self::Bytes(builder)) if let Value::Bytes(bytes) = &row.value => {
-                builder.append_value(bytes)
-            }
+            (Source::Value, Self::Bytes(builder)) if !row.is_json => builder.append_value(row.value),
             (Source::Version, Self::Integer(builder)) => builder.append_value(row.version.0.try_into().ok()?),
             (Source::Expiry, Self::Time(builder)) => {
                 builder

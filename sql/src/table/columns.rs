@@ -11,7 +11,7 @@ use slotdb::limits::MAX_DECIMAL_DIGITS;
 use slotdb::model::KeyPartRef;
 use slotdb::{DeclaredField, FieldType, Row, Value};
 
-use crate::error::{ErrorKind, Result};
+use crate::error::{ErrorKind, Result, SqlError};
 use crate::json::{ScaledNumber, visit_members};
 
 /// Bounds the schema of a table whose member names are data. The most frequent fields are kept.
@@ -144,7 +144,11 @@ impl Sample {
 pub fn visit_fields<'a>(row: &'a Row, visit: impl FnMut(&str, &'a str)) -> Result<()> {
     let Value::Json(bytes) = &row.value else { return Ok(()) };
     let is_valid = str::from_utf8(bytes).is_ok_and(|text| visit_members(text, visit).is_ok());
-    is_valid.then_some(()).ok_or_else(|| ErrorKind::Data.with_message(format!("row {} is not valid JSON", row.key)))
+    is_valid.then_some(()).ok_or_else(|| create_json_error(row))
+}
+
+pub fn create_json_error(row: &Row) -> SqlError {
+    ErrorKind::Data.with_message(format!("row {} is not valid JSON", row.key))
 }
 
 #[derive(Default)]

@@ -13,9 +13,9 @@ use futures::future::try_join_all;
 use futures::stream;
 use slotdb::limits::{MAX_PAGE_ROWS, MAX_SPLIT_PARTS};
 use slotdb::model::{Name, Query, QueryResult, Selection};
-use slotdb::{Database, KeyRange, Scan};
+use slotdb::{Database, KeyRange, RowRef, Scan};
 
-use super::batch::BatchEncoder;
+use super::batch::{BatchBuilder, BatchEncoder};
 use super::snapshot::Snapshot;
 use crate::error::{ErrorKind, Result};
 
@@ -96,25 +96,38 @@ impl ScanPartition {
         let limit = limit.unwrap_or(usize::MAX).clamp(1, MAX_PAGE_ROWS) as u32;
         let (table, index, selection) = (table.clone(), index.clone(), selection.clone());
         let query = Query::Scan { table, index, range, is_reverse: false, limit, selection };
-        let mut result = self.client.query(query.clone()).await;
+        let mut result = read_page(&self.client, query.clone(), encoder).await;
         if let Err(slotdb::Error::Refused(_)) = result {
             self.client = fallback_client.clone();
-            result = self.client.query(query).await;
+            result = read_page(&self.client, query, encoder).await;
         }
-        let (batch, remaining) = match result?.result {
-            QueryResult::Page { rows, remaining } => {
-                let page_bytes =
-                    rows.iter().map(|row| size_of_val(row) + row.key.as_bytes().len() + row.value.as_bytes().len());
-                let batch = encoder.encode_rows(&rows)?;
-                reservation.try_resize(page_bytes.sum::<usize>() + batch.get_array_memory_size())?;
-                (batch, remaining)
-            }
+        let (result, builder, page_bytes) = result?;
+        let (batch, remaining) = match result {
+            QueryResult::Page { remaining, .. } => (builder?.finish()?, remaining),
             QueryResult::Count { row_count, remaining } => {
                 (encoder.create_batch(Vec::new(), row_count as usize)?, remaining)
             }
             _ => return Err(ErrorKind::Protocol.with_message("the node did not respond with a page")),
         };
+        reservation.try_resize(page_bytes + batch.get_array_memory_size())?;
         self.ranges.extend(remaining);
         Ok(Some(batch))
     }
+}
+
+/// The result without its rows, the builder that has them, and their size.
+async fn read_page<'a>(
+    client: &Database,
+    query: Query,
+    encoder: &'a BatchEncoder,
+) -> slotdb::Result<(QueryResult, Result<BatchBuilder<'a>>, usize)> {
+    let (mut builder, mut page_bytes) = (Ok(encoder.start_batch()), 0);
+    let visit_row = |row: RowRef<'_>| {
+        page_bytes += row.key.len() + row.value.len();
+        if let Ok(Err(error)) = builder.as_mut().map(|builder| builder.append_row(row)) {
+            builder = Err(error);
+        }
+    };
+    let response = client.query_rows(query, visit_row).await?;
+    Ok((response.result, builder, page_bytes))
 }

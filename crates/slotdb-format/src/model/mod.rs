@@ -36,7 +36,7 @@ pub use query::{
     ReadResponse, ReadTimeouts, TableInfo, WrittenHead,
 };
 pub use retention::{DEFAULT_HISTORY_RETENTION_MS, RetentionStatus};
-pub use selection::{FieldFilter, RowSelector, ScanOutput, Selection, select_fields};
+pub use selection::{FieldFilter, RowSelector, ScanOutput, SelectedValue, Selection, select_fields};
 pub use subscription::{SUBSCRIPTION_TABLE, parse_acknowledged_position};
 pub use transaction::{
     Allocation, Check, Comparison, Condition, FieldUpdate, Mutation, MutationKind, MutationResult, RangeDeletion,

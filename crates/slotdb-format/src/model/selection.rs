@@ -3,11 +3,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::json::{Document, MemberFinder, ParsedValue, compare_values};
+use super::json::{Document, MemberFinder, ParsedValue, compare_values, find_quote_or_backslash, visit_members};
 use super::{Comparison, Value};
 
 /// What the lookup of one field costs, in bytes of text that could be scanned meanwhile.
 const LOOKUP_COST_BYTES: usize = 32;
+/// A selection of at most this many top-level fields, and no nested one, compares each member's name with all of them.
+const MAX_FLAT_FIELDS: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection {
@@ -71,7 +73,19 @@ pub struct RowSelector<'a> {
     finder: Option<MemberFinder>,
     /// `None` keeps the whole value.
     members: Option<Vec<SelectedMember<'a>>>,
+    /// The names of the filters and then of `members`, if [`MAX_FLAT_FIELDS`] applies.
+    flat_names: Option<Vec<&'a [u8]>>,
+    /// If so, the next row probably does too, and `finder` would be wasted on it.
+    has_last_row_passed: bool,
+    output: Vec<u8>,
     evaluated_bytes: usize,
+}
+
+/// What a selection keeps of a row that passes.
+pub enum SelectedValue<'a> {
+    Whole,
+    /// The text of a JSON object.
+    Fields(&'a [u8]),
 }
 
 /// A member of the object that [`ScanOutput::Fields`] builds.
@@ -91,7 +105,13 @@ impl<'a> RowSelector<'a> {
             ScanOutput::Fields(paths) => Some(group_paths(&Vec::from_iter(paths.iter().map(Vec::as_slice)), 0)),
             ScanOutput::Rows | ScanOutput::Count => None,
         };
+        let filter_names = selection.filters.iter().map(|filter| (!filter.path.contains('.')).then_some(&filter.path));
+        let member_names = members.iter().flatten().map(|member| member.children.is_empty().then(|| &member.names[0]));
+        let flat_names: Option<Vec<_>> = filter_names.chain(member_names).map(|name| Some(name?.as_bytes())).collect();
         Self {
+            flat_names: flat_names.filter(|names| names.len() <= MAX_FLAT_FIELDS),
+            has_last_row_passed: false,
+            output: Vec::new(),
             filters,
             finder: selection.filters.first().map(|filter| MemberFinder::new(&filter.path)),
             members,
@@ -103,41 +123,91 @@ impl<'a> RowSelector<'a> {
     #[inline]
     pub fn may_pass(&mut self, bytes: &[u8]) -> bool {
         let Some((finder, (filter, operand))) = self.finder.as_ref().zip(self.filters.first()) else { return true };
-        finder.may_have_member(bytes, |token| {
-            self.evaluated_bytes += LOOKUP_COST_BYTES + token.len();
-            match (filter.comparison, token, filter.operand.trim_ascii()) {
-                (Comparison::Equal, [b'"', ..], operand @ [b'"', ..]) if !operand.contains(&b'\\') => token == operand,
-                _ => str::from_utf8(token).ok().is_none_or(|text| passes_filter(text, filter, operand)),
-            }
-        })
+        self.has_last_row_passed
+            || finder.may_have_member(bytes, |token| {
+                self.evaluated_bytes += LOOKUP_COST_BYTES + token.len();
+                passes_filter(token, filter, operand)
+            })
     }
 
     /// The selected part of `value`, or `None` if its row fails a filter.
     pub fn select_value(&mut self, value: Value) -> Option<Value> {
-        if self.filters.is_empty() && self.members.is_none() {
-            return Some(value);
+        Some(match self.select_text(if let Value::Json(text) = &value { text } else { &[] })? {
+            SelectedValue::Whole => value,
+            SelectedValue::Fields(text) => Value::Json(Bytes::copy_from_slice(text)),
+        })
+    }
+
+    /// As [`Self::select_value`], for a JSON `text`, which is empty for a byte value.
+    #[inline]
+    pub fn select_text(&mut self, text: &[u8]) -> Option<SelectedValue<'_>> {
+        self.output.clear();
+        self.has_last_row_passed = match self.flat_names.as_deref() {
+            Some([]) if self.members.is_none() => true,
+            Some(_) => self.select_flat_fields(text).is_some(),
+            None => self.select_nested_fields(&Value::Json(Bytes::copy_from_slice(text))).is_some(),
+        };
+        let selected = if self.members.is_some() { SelectedValue::Fields(&self.output) } else { SelectedValue::Whole };
+        self.has_last_row_passed.then_some(selected)
+    }
+
+    fn select_flat_fields(&mut self, text: &[u8]) -> Option<()> {
+        let (names, mut fields) = (self.flat_names.as_deref()?, [None; MAX_FLAT_FIELDS]);
+        visit_members(text, |name, text| {
+            for (expected, field) in names.iter().zip(&mut fields) {
+                if expected.len() == name.len() && expected.first() == name.first() && *expected == name {
+                    *field = Some(text);
+                }
+            }
+        });
+        for ((filter, operand), field) in self.filters.iter().zip(&fields) {
+            self.evaluated_bytes += LOOKUP_COST_BYTES + (*field)?.len();
+            passes_filter((*field)?, filter, operand).then_some(())?;
         }
-        let mut document = Document::new(&value);
+        let Some(members) = &self.members else { return Some(()) };
+        self.evaluated_bytes += members.len() * LOOKUP_COST_BYTES;
+        self.output.push(b'{');
+        for (member, field) in members.iter().zip(&fields[self.filters.len()..]) {
+            let Some(field) = field else { continue };
+            append_name(member, 0, &mut self.output);
+            self.output.extend_from_slice(field);
+        }
+        self.output.push(b'}');
+        Some(())
+    }
+
+    fn select_nested_fields(&mut self, value: &Value) -> Option<()> {
+        let mut document = Document::new(value);
         for (filter, operand) in &self.filters {
             let text = document.get_field(&filter.path)?;
             self.evaluated_bytes += LOOKUP_COST_BYTES + text.len();
-            passes_filter(&text, filter, operand).then_some(())?;
+            passes_filter(text.as_bytes(), filter, operand).then_some(())?;
         }
-        let Some(members) = &self.members else { return Some(value) };
-        let mut text = Vec::new();
-        self.evaluated_bytes += append_object(members, &mut document, &mut text) * LOOKUP_COST_BYTES;
-        Some(Value::Json(text.into()))
+        if let Some(members) = &self.members {
+            self.evaluated_bytes += append_object(members, &mut document, &mut self.output) * LOOKUP_COST_BYTES;
+        }
+        Some(())
     }
 
     /// The work so far, apart from one scan of each value's text.
+    #[inline]
     pub fn get_evaluated_bytes(&self) -> usize {
         self.evaluated_bytes
     }
 }
 
-fn passes_filter(text: &str, filter: &FieldFilter, operand: &ParsedValue<'_>) -> bool {
-    let field = ParsedValue::new(text);
-    filter.keeps_other_types && field.has_other_type(operand) || compare_values(&field, filter.comparison, operand)
+/// Bytes that are not UTF-8 pass. Only [`MemberFinder`] finds such a token.
+#[inline(always)]
+fn passes_filter(token: &[u8], filter: &FieldFilter, operand: &ParsedValue<'_>) -> bool {
+    if let (Comparison::Equal, [b'"', content @ .., b'"'], Some(expected)) =
+        (filter.comparison, token, operand.get_string())
+        && find_quote_or_backslash(&token[1..]) == Some(content.len())
+    {
+        return content == expected;
+    }
+    str::from_utf8(token).ok().map(ParsedValue::new).is_none_or(|field| {
+        filter.keeps_other_types && field.has_other_type(operand) || compare_values(&field, filter.comparison, operand)
+    })
 }
 
 /// The JSON object that [`ScanOutput::Fields`] with `paths` makes of `document`.
@@ -161,15 +231,23 @@ fn group_paths<'a>(paths: &[&'a [String]], depth: usize) -> Vec<SelectedMember<'
     members
 }
 
+/// Starts `member` in the object that begins at `object_start` of `text`.
+#[inline]
+fn append_name(member: &SelectedMember<'_>, object_start: usize, text: &mut Vec<u8>) {
+    if text.len() > object_start + 1 {
+        text.push(b',');
+    }
+    text.extend_from_slice(member.quoted_name.as_bytes());
+    text.push(b':');
+}
+
 /// Appends an object with the `members` that `document` has. Returns the number of lookups.
 fn append_object(members: &[SelectedMember<'_>], document: &mut Document, text: &mut Vec<u8>) -> usize {
     let (start, mut lookup_count) = (text.len(), members.len());
     text.push(b'{');
-    for SelectedMember { names, quoted_name, children } in members {
+    for member @ SelectedMember { names, children, .. } in members {
         let member_start = text.len();
-        text.extend((member_start > start + 1).then_some(b','));
-        text.extend_from_slice(quoted_name.as_bytes());
-        text.push(b':');
+        append_name(member, start, text);
         let value_start = text.len();
         let is_present = if children.is_empty() {
             let field = document.get_nested_field(names.iter().map(String::as_str));
@@ -189,6 +267,7 @@ fn append_object(members: &[SelectedMember<'_>], document: &mut Document, text: 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::model::json::evaluate_comparison;
 
     fn select_text(selection: &Selection, text: &'static str) -> Option<String> {
         let value = RowSelector::new(selection).select_value(Value::Json(text.into()))?;
@@ -242,6 +321,36 @@ mod tests {
             }
         }
         assert!(excluded_count > 50_000, "{excluded_count}");
+    }
+
+    #[test]
+    fn flat_selection_agrees_with_a_document() {
+        let long_text = format!(r#""{}\\\"}}""#, "x".repeat(39));
+        let values = ["1", "-1.5e3 ", "null", r#""a""#, r#""\u0061""#, r#""é, }""#, &long_text, r#"{"a":"}"}"#, "[[]]"];
+        let names = [r#""a""#, r#""\u0061""#, r#""b""#, r#""""#, r#""q\"""#];
+        let members = Vec::from_iter(names.iter().flat_map(|name| values.map(|value| format!("{name} :{value}"))));
+        let objects =
+            members.iter().flat_map(|first| members.iter().map(move |second| format!(" {{{first}, {second}}}")));
+        let texts = objects.chain(["{}", "1", r#"["a"]"#, r#""a""#].map(str::to_owned));
+        let rows =
+            Vec::from_iter(texts.map(|text| Value::Json(text.into())).chain([Value::Bytes(r#"{"a":1}"#.into())]));
+        let output = ScanOutput::Fields(["q\"", "a", ""].map(|name| vec![name.to_owned()]).into());
+        for operand in values.map(Some).into_iter().chain([None]) {
+            let filter = operand.map(|operand| FieldFilter::new("a", Comparison::Equal, operand.to_owned()));
+            let selection = Selection { filters: Vec::from_iter(filter), output: output.clone() };
+            let mut flat = RowSelector::new(&selection);
+            let mut nested = RowSelector { flat_names: None, ..RowSelector::new(&selection) };
+            assert!(flat.flat_names.is_some());
+            for row in &rows {
+                let selected = flat.select_value(row.clone());
+                assert_eq!(selected, nested.select_value(row.clone()), "{row:?} {selection:?}");
+                let is_equal = |operand| {
+                    let mut document = Document::new(row);
+                    document.get_field("a").is_some_and(|field| evaluate_comparison(&field, Comparison::Equal, operand))
+                };
+                assert_eq!(selected.is_some(), operand.is_none_or(is_equal), "{row:?} {selection:?}");
+            }
+        }
     }
 
     #[test]

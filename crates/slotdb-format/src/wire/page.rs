@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::page_rows::decode_rows;
 use super::{ClientResponse, RequestError, UndecodedPage};
-use crate::codec::{DecodeError, append_value, decode_value, encode_value, take_value};
+use crate::block::RecordRef;
+use crate::codec::{BorrowedBytes, DecodeError, append_value, decode_value, encode_value, take_value};
 use crate::ids::{Position, RequestId};
 use crate::model::{KeyRange, QueryResult, ReadResponse, Row};
 use crate::time::Timestamp;
@@ -99,10 +100,12 @@ impl EncodedPage {
         }
     }
 
+    #[inline]
     pub fn get_row_count(&self) -> usize {
         self.row_count
     }
 
+    #[inline]
     pub fn get_size_bytes(&self) -> usize {
         self.rows.len()
     }
@@ -121,6 +124,14 @@ impl EncodedPage {
 
     pub fn get_encoded_rows(&self) -> &[u8] {
         &self.rows
+    }
+
+    /// Appends a row whose value is the JSON `text`.
+    #[inline]
+    pub fn append_json_row(&mut self, key: &[u8], text: &[u8], version: Position, expires_at: Option<Timestamp>) {
+        let record = RecordRef::Json { value: BorrowedBytes(text), version, expires_at };
+        self.rows = append_value(&(BorrowedBytes(key), record), std::mem::take(&mut self.rows));
+        self.append_encoded_row(&[], expires_at.unwrap_or(Timestamp(u64::MAX)));
     }
 
     pub fn append_row(&mut self, row: &Row) {

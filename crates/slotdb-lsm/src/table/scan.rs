@@ -51,7 +51,7 @@ pub async fn read_first_block(
                 let prefetch = prefetch_indexes(tables.as_slice(), is_reverse);
                 Box::pin(join(table.load_index(ReadPriority::Bulk), prefetch)).await.0?
             }
-            None => table.load_index(ReadPriority::Bulk).await?,
+            None => Box::pin(table.load_index(ReadPriority::Bulk)).await?,
         };
         let block_indexes = index.find_blocks(keyspace, &range.start, &range.end);
         let scan = TableScan { table, index: &index, request, is_sequential, depth, block_indexes };

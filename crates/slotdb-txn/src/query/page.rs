@@ -2,9 +2,9 @@
 //!
 //! Invariant: the work for one page is bounded, however few rows its selection passes.
 
-use slotdb_format::block::{RecordHeader, RowBlock};
+use slotdb_format::block::{RecordHeader, RecordRef, RowBlock};
 use slotdb_format::limits::MAX_PAGE_BYTES;
-use slotdb_format::model::{Key, Row, RowSelector, ScanOutput, Selection, Value};
+use slotdb_format::model::{Row, RowSelector, ScanOutput, SelectedValue, Selection};
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::EncodedPage;
 
@@ -40,23 +40,41 @@ impl<'a> PageBuilder<'a> {
         }
     }
 
+    /// `false` only if the row at `index` of `block` fails a filter.
+    #[inline]
+    pub fn may_pass(&mut self, block: &RowBlock, index: usize) -> bool {
+        self.selector.as_mut().is_none_or(|selector| selector.may_pass(block.get_encoded_entry(index)))
+    }
+
     /// Examines the entry at `index` of `block`, which is a row at the snapshot's time.
     #[inline]
     pub fn add_entry(&mut self, block: &RowBlock, index: usize) {
         let visible_until = block.get_visible_until(index);
-        if self.selector.is_none() {
-            self.page.append_encoded_row(block.get_encoded_entry(index), visible_until);
-        } else if self.reads_values {
-            if self.selector.as_mut().is_some_and(|selector| !selector.may_pass(block.get_encoded_entry(index))) {
-                return;
+        let Some(selector) = &mut self.selector else {
+            return self.page.append_encoded_row(block.get_encoded_entry(index), visible_until);
+        };
+        if !self.reads_values {
+            if !self.count_row(visible_until)
+                && let Some(RecordHeader { version, expires_at, .. }) = block.get_header(index)
+            {
+                self.page.append_json_row(block.get_key(index), b"{}", version, expires_at);
             }
-            let row = block.get_record(index).and_then(|record| record.into_row(block.share_key(index), Timestamp(0)));
-            row.into_iter().for_each(|row| self.add_row(row));
-        } else if !self.count_row(visible_until)
-            && let Some(RecordHeader { version, expires_at, .. }) = block.get_header(index)
-        {
-            let (key, value) = (Key::from_encoded(block.share_key(index)), Value::Json("{}".into()));
-            self.page.append_row(&Row { key, value, version, expires_at });
+        } else {
+            let (text, version, expires_at) = match block.get_record_ref(index) {
+                RecordRef::Json { value, version, expires_at } => (value.0, version, expires_at),
+                RecordRef::Bytes { version, expires_at, .. } => (&[][..], version, expires_at),
+                RecordRef::Tombstone { .. } | RecordRef::Removed => return,
+            };
+            match selector.select_text(text) {
+                Some(SelectedValue::Fields(text)) => {
+                    self.page.append_json_row(block.get_key(index), text, version, expires_at)
+                }
+                Some(SelectedValue::Whole) if self.page.counted_rows.is_some() => _ = self.count_row(visible_until),
+                Some(SelectedValue::Whole) => {
+                    self.page.append_encoded_row(block.get_encoded_entry(index), visible_until)
+                }
+                None => {}
+            }
         }
     }
 
@@ -71,7 +89,8 @@ impl<'a> PageBuilder<'a> {
     }
 
     /// Returns `false` unless the scan is a count.
-    fn count_row(&mut self, visible_until: Timestamp) -> bool {
+    #[inline]
+    pub fn count_row(&mut self, visible_until: Timestamp) -> bool {
         let Some(row_count) = &mut self.page.counted_rows else { return false };
         *row_count += 1;
         self.page.visible_until = self.page.visible_until.min(visible_until);

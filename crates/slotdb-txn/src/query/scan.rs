@@ -1,5 +1,7 @@
 //! One page of a table or of an index.
 
+use std::ops::ControlFlow;
+
 use futures::future::try_join_all;
 use slotdb_format::block::{Record, RowBlock};
 use slotdb_format::ids::{KeyspaceId, Position};
@@ -104,16 +106,27 @@ impl Snapshot {
         let header_reader = HeaderReader(&*self.stack.checkpoint.reader);
         let reader = if builder.reads_values { header_reader.0 } else { &header_reader };
         let (mut scanner, mut is_reserved) = (self.create_merging_scanner(reader, request, unfolded), true);
-        let visit = |block: &RowBlock, index| {
-            is_reserved = builder.page.counted_rows.is_some()
-                || reserve_bytes(builder.page.get_size_bytes() + block.get_encoded_entry(index).len());
-            if !is_reserved || self.time >= block.get_visible_until(index) {
-                return break_if(!is_reserved);
-            }
-            builder.add_entry(block, index);
-            break_if(builder.is_full())
+        let last_key = if builder.page.counted_rows.is_some() && !builder.reads_values {
+            let count = |block: &RowBlock, index| {
+                if self.time < block.get_visible_until(index) {
+                    builder.count_row(block.get_visible_until(index));
+                }
+                ControlFlow::Continue(())
+            };
+            scanner.visit_entries(count).await?
+        } else {
+            let visit = |block: &RowBlock, index| {
+                if self.time < block.get_visible_until(index) && builder.may_pass(block, index) {
+                    is_reserved = builder.page.counted_rows.is_some()
+                        || reserve_bytes(builder.page.get_size_bytes() + block.get_encoded_entry(index).len());
+                    if is_reserved {
+                        builder.add_entry(block, index);
+                    }
+                }
+                break_if(!is_reserved || builder.is_full())
+            };
+            scanner.visit_entries(visit).await?
         };
-        let last_key = scanner.visit_entries(visit).await?;
         if !is_reserved {
             return Err(Refusal::Overloaded.into());
         }

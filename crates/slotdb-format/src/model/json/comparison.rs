@@ -21,6 +21,12 @@ impl<'a> ParsedValue<'a> {
         Self(Node::parse(&mut iter_tokens(text)))
     }
 
+    /// The decoded content, if this value is a string.
+    #[inline]
+    pub fn get_string(&self) -> Option<&[u8]> {
+        if let Some(Node::String(content)) = &self.0 { Some(content) } else { None }
+    }
+
     /// Whether this value is not null, and has another JSON type than `other`.
     pub fn has_other_type(&self, other: &Self) -> bool {
         match (&self.0, &other.0) {

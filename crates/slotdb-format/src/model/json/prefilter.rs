@@ -3,6 +3,8 @@
 use memchr::memmem::Finder;
 use memchr::{memchr, memchr3};
 
+use super::object::find_quote_or_backslash;
+
 /// Finds the members that can be the field at a path.
 pub(crate) struct MemberFinder(Finder<'static>);
 
@@ -13,6 +15,7 @@ impl MemberFinder {
     }
 
     /// `false` only if the JSON that `bytes` contains has no member of this name, at any depth, that `passes`.
+    #[inline]
     pub fn may_have_member(&self, bytes: &[u8], mut passes: impl FnMut(&[u8]) -> bool) -> bool {
         // An escape can spell the name in another way, or hide the end of a string.
         if memchr(b'\\', bytes).is_some() {
@@ -23,7 +26,7 @@ impl MemberFinder {
             if let Some(value) = rest[offset + self.0.needle().len()..].trim_ascii_start().strip_prefix(b":") {
                 let value = value.trim_ascii_start();
                 let token = match value {
-                    [b'"', content @ ..] => memchr(b'"', content).map(|length| &value[..length + 2]),
+                    [b'"', content @ ..] => find_quote_or_backslash(content).map(|length| &value[..length + 2]),
                     [b'{' | b'[', ..] => None,
                     _ => memchr3(b',', b'}', b']', value).map(|length| value[..length].trim_ascii_end()),
                 };

@@ -4,7 +4,9 @@ mod parser;
 
 use bytes::Bytes;
 
+pub(crate) use self::parser::find_quote_or_backslash;
 use self::parser::parse_object;
+pub use self::parser::visit_members;
 use super::tokens::decode_string;
 use crate::collections::HashMap;
 

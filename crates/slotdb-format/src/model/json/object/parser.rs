@@ -4,13 +4,13 @@
 
 use memchr::memchr2;
 
-use super::{Member, Node, Object, Span};
+use super::{Member, Node, Object, Span, decode_string};
 use crate::limits::MAX_JSON_DEPTH;
 
 /// A smaller nested object stays text, and is scanned again if a path enters it.
 const MIN_RETAINED_OBJECT_BYTES: usize = 256;
-/// Up to this length, a byte loop finds the end of a string faster than a vector search.
-const SHORT_STRING_BYTES: usize = 16;
+/// Up to this many words, a search of each finds the end of a string faster than a vector search.
+const SHORT_STRING_WORDS: usize = 5;
 
 /// `span` locates a value in `buffer`. `None` if it is not an object.
 pub(super) fn parse_object(buffer: &[u8], span: Span) -> Option<Object> {
@@ -19,6 +19,51 @@ pub(super) fn parse_object(buffer: &[u8], span: Span) -> Option<Object> {
     (parser.skip_separators()? == b'{').then_some(())?;
     parser.parse_members(MAX_JSON_DEPTH)?;
     Some(Object::new(span, parser.members))
+}
+
+/// Calls `visit` with the decoded name and the text of each member of `text`, in order, and allocates nothing unless a
+/// name has an escape. `text` is valid JSON, and has no member unless it is an object.
+#[inline]
+pub fn visit_members<'a>(text: &'a [u8], mut visit: impl FnMut(&[u8], &'a [u8])) {
+    let mut parser = Parser { text, buffer_index: 0, offset: 0, members: Vec::new() };
+    let mut parse = || {
+        (parser.skip_separators()? == b'{').then_some(())?;
+        parser.offset += 1;
+        while parser.skip_separators()? == b'"' {
+            let name_start = parser.offset;
+            let (has_escape, name_end) = (parser.skip_string()?, parser.offset);
+            let (first_byte, value_start) = (parser.skip_separators()?, parser.offset);
+            parser.skip_value(first_byte)?;
+            let decoded_name;
+            let name = if has_escape {
+                decoded_name = decode_string(str::from_utf8(&text[name_start..name_end]).ok()?)?;
+                &decoded_name[..]
+            } else {
+                &text[name_start + 1..name_end - 1]
+            };
+            visit(name, &text[value_start..parser.offset]);
+        }
+        Some(())
+    };
+    parse();
+}
+
+#[inline(always)]
+pub(crate) fn find_quote_or_backslash(text: &[u8]) -> Option<usize> {
+    const ONES: u64 = u64::from_le_bytes([1; 8]);
+    // The lowest set bit is the top bit of the first byte that equals `byte`.
+    let mark_byte = |word: u64, byte: u8| {
+        let difference = word ^ (ONES * u64::from(byte));
+        difference.wrapping_sub(ONES) & !difference & (ONES << 7)
+    };
+    for (index, word) in text.as_chunks::<8>().0.iter().take(SHORT_STRING_WORDS).enumerate() {
+        let word = u64::from_le_bytes(*word);
+        let marks = mark_byte(word, b'"') | mark_byte(word, b'\\');
+        if marks != 0 {
+            return Some(index * 8 + marks.trailing_zeros() as usize / 8);
+        }
+    }
+    memchr2(b'"', b'\\', text)
 }
 
 struct Parser<'a> {
@@ -57,14 +102,13 @@ impl Parser<'_> {
                 }
                 self.members.truncate(outer_member_count);
             }
-            b'{' | b'[' => self.skip_container()?,
-            b'"' => self.skip_string()?,
-            _ => self.offset += self.text[start..].iter().position(|byte| matches!(byte, 0..=b' ' | b',' | b'}'))?,
+            _ => self.skip_value(first_byte)?,
         }
         Some(Node::Text(self.create_span(start)))
     }
 
     /// Returns the byte at the new `offset`.
+    #[inline(always)]
     fn skip_separators(&mut self) -> Option<u8> {
         loop {
             match *self.text.get(self.offset)? {
@@ -74,18 +118,34 @@ impl Parser<'_> {
         }
     }
 
-    fn skip_string(&mut self) -> Option<()> {
+    /// Returns whether the string has an escape.
+    #[inline(always)]
+    fn skip_string(&mut self) -> Option<bool> {
+        let mut has_escape = false;
         self.offset += 1;
         loop {
             let rest = self.text.get(self.offset..)?;
-            let near_index = rest.iter().take(SHORT_STRING_BYTES).position(|byte| matches!(byte, b'"' | b'\\'));
-            let index = near_index.or_else(|| memchr2(b'"', b'\\', rest))?;
+            let index = find_quote_or_backslash(rest)?;
             if rest[index] == b'"' {
                 self.offset += index + 1;
-                return Some(());
+                return Some(has_escape);
             }
-            self.offset += index + 2;
+            (self.offset, has_escape) = (self.offset + index + 2, true);
         }
+    }
+
+    /// `first_byte` is the one at `offset`.
+    #[inline(always)]
+    fn skip_value(&mut self, first_byte: u8) -> Option<()> {
+        match first_byte {
+            b'{' | b'[' => self.skip_container()?,
+            b'"' => _ = self.skip_string()?,
+            _ => {
+                self.offset +=
+                    self.text[self.offset..].iter().position(|byte| matches!(byte, 0..=b' ' | b',' | b'}'))?
+            }
+        }
+        Some(())
     }
 
     fn skip_container(&mut self) -> Option<()> {
