@@ -112,3 +112,29 @@ The reports after this and [the allowlist](sql-allowlist.md), on 3 cores at a lo
 
 The last two had ratios of 0.57 and 0.54 before. The allowlist's row-by-row functions and fewer optimizer rules may be the cause; that was not profiled, and the join's own time varied by a factor of 1.8 between these runs.
 A count visits every row's entry. To halve PostgreSQL's time it would have to count whole blocks.
+
+## One pass over a row
+
+The node built a document for each row that it filtered or projected, with several allocations, and `slotdb-sql` parsed the result again with `serde_json`.
+Node CPU for one scan of the 2 million orders, through the command, on a machine with a load of about 90. One timing of each, so differences under a quarter mean little:
+
+| Scan | Before, ms | One pass without allocations, ms |
+|---|---|---|
+| Revenue: a filter and five fields | 3,175 | 1,450 |
+| Search | 397 | 330 |
+
+The pass serves up to 16 top-level fields, and finds the end of a string a word at a time. Other selections keep the document, because comparing each member with each name is quadratic.
+The search of the text is skipped after a row that passed. Three more changes were not timed apart: `slotdb-sql` borrows its rows and uses the same pass;
+the scanner visits the entries of a block that precede every other source without merging them; and a count has a loop of its own. That loop took the count's node CPU from 122 to 98 ms.
+
+| Report, 4 cores, load of about 90 | `slotdb-sql` | PostgreSQL | Target |
+|---|---|---|---|
+| Count | 0.05 (0.05-0.06) | 0.07 (0.06-0.08) | Half: missed, 0.68-0.86 in four runs |
+| Unindexed search | 0.11 (0.10-0.13) | 0.17 (0.15-0.20) | Half: missed, 0.45-0.65 |
+| Indexed sum | 0.10 (0.10-0.12) | 0.12 (0.10-0.12) | Twice: met |
+| Revenue by event and day | 1.22 (1.08-1.42) | 3.97 (3.78-4.03) | Half: met, 0.20-0.31 |
+| Join | 1.96 (1.57-3.68) | 5.12 (4.89-9.03) | Half: met, 0.25-0.38 |
+
+The guess that the row-by-row functions were the cause was wrong: they are about a tenth of the revenue report. About half of a count is the lookup of each block in the index and the cache,
+and a statement samples its table before any part starts. Stored row counts for each table would remove the first only where no other run overlaps.
+The search is bound by two vector searches of each row, for a backslash and for the name.
