@@ -59,7 +59,7 @@ One run each, so differences under about 40 ms are noise. No change was timed by
 
 ## A late zonal bucket
 
-The report was a takeover that did not end beside a zonal bucket that answered 2 s late. In the simulation it takes 0.16 to 0.22 s with today's quorum, and 2.1 to 2.2 s with the quorum of two of release 0.3.0. Real processes were not tried.
+The report was a takeover that did not end beside a zonal bucket that answered 2 s late. In the simulation it takes 0.16 to 0.22 s with today's quorum, and 2.1 to 2.2 s with the quorum of two of release 0.3.0. `takeover_does_not_wait_for_a_zonal_bucket_that_answers_late` covers real processes.
 
 ## The profile `slow`
 
@@ -70,3 +70,5 @@ Five audits at a time shared four cores with compilers, so the nodes' tolerances
 | 95006, 95009 | The new leader was drained, and handed over 20 ms after its takeover at most | It first leads for a store timeout |
 | 95016 | The lease's winner was deposed as blocked after 90 ms. It had no member yet, and probably counted its throttled PUTs of the abort list | A throttled PUT is no failure, and a candidate is not blocked in its first store timeout |
 | 95006, 95016 | The lease rule took 7 and 8 s. The cause is a guess: with under ten samples, the slowest GET sets the timeouts | That estimate is at most four medians |
+
+With those changes, a debug build and a load average of 90 to 220, 5 of the seeds 95000 to 95019 stalled for 6.1 to 8.3 s. The four seeds above passed, but the faults' timing differs between runs, so no gain is shown. The limit of 6 s is still not met.

@@ -11,7 +11,7 @@
 
 
 These tests can fail: [`.ci/upgrade`](starved-upgrade-refuses-old-clients.md), [`.ci/stores`](azurite-accepts-no-connections.md) and the audits on a machine without free CPU time.
-One test of the store routes [fails on seed 115](stalls-of-ten-seeds.md). A failover stalls while no node can list the inbox.
+One test of the store routes [can fail on other seeds](stalls-of-ten-seeds.md). A failover stalls while no node can list the inbox.
 
 ## Seeds that fail at `b66bfe37`, not traced
 

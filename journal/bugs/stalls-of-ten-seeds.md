@@ -20,7 +20,7 @@ The first version of the rule for PUTs deposed a leader whose links broke for 10
 | 471, 530 | With over a tenth of the PUTs stalled for 2.5 s, the hedge delay of a slot was 2.5 s too. All slots with one batch stalled | That delay is at most 8 medians, or 125 ms |
 | 352, the handover | Some names failed on every route. The direct route got mostly the repeats of those, and so seemed worse than the peer | Such a request counts only against its first route |
 | 352, the 188,000 requests | The guess was a retry without backoff. They were the followers' usual rounds of reading the log, about 100 GETs every 100 ms, while the leader's probes failed and strong reads waited | None |
-| 115 | Every class of reads stalled, and each gained a repeat a second | None. That is the documented budget of each class; the test assumes at most four classes a node. One repeat in 4 s was tried and undone: a leader then took 7.4 s to find a peer that had recovered |
+| 115 | Every class of reads stalled, and each gained a repeat a second | None. The seed passes since the schedule has moved, and others may fail: the test assumes at most four classes a node. One repeat in 4 s was tried and undone: a leader then took 7.4 s to find a peer that had recovered |
 
 ## The idle bill
 
