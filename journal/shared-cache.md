@@ -30,7 +30,7 @@ At scale 1, after 15 s, flushes took 1.1 cores, merges 0.75, and `storage` 1.3, 
 | Owners alone | 2,384 |
 | **Owners that load whole chunks** | 783 to 1,203, in four runs |
 
-Owners alone gain little there, because a table is merged away before most of its blocks are read twice.
+On another machine, with the watches, it was 2,095 against 812 to 957. Owners alone gain little there, because a table is merged away before most of its blocks are read twice.
 
 These options were compared by reasoning.
 
@@ -44,6 +44,14 @@ These options were compared by reasoning.
 | A silent owner | A fixed bypass after any hedge, which one slow GET in a hundred would keep on | A bypass only if it has answered nothing meanwhile |
 
 The disk cache made one system call for each 4 KiB, which is 256 for a chunk. It now makes one for up to 64 adjacent pages. That was not timed alone.
+
+Whether loading chunks costs the holds anything is not known: both machines were too contended. Hold p50 was 46 without and 57 with it on one, and 59 without and 51 to 74 with it on the other.
+For the same reason, two background threads instead of eight, and `SCHED_IDLE` instead of nice level 5, were tried without a result. `SCHED_IDLE` had the lower hold p99 both times, 96 against 112 and 96 against 142 to 161, so it deserves a run on an idle machine.
+
+## Small writes
+
+With `small-indexed-400000`, a flush of 360,000 writes took 2.1 to 2.7 s on a contended machine. A flush of inline values stays on the checkpointer, which has two slots, so about 300,000 writes/s were answered and the rest refused.
+The next step is to send such a flush to another node while both slots are taken.
 
 ## Bounded metadata
 
