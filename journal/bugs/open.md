@@ -17,3 +17,4 @@ One test of the store routes [can fail on other seeds](stalls-of-ten-seeds.md). 
 
 - `SnapshotRead`: 140021666.
 - `Progress`: 140023346, in which [checkpoints wait for slow merges](stalls-of-ten-seeds.md).
+- `Progress`: 150012733, at `8f719b24`. The leader allows 6 pending writes and has no cache. It keeps deciding one client's backlog, while another client's write waits for 15 s.
