@@ -86,7 +86,11 @@ impl Context {
             peer_client: Arc::new(RequestClient::new(context.clone())),
             jobs: OnceLock::new(),
             inputs: InputQueue::default(),
-            reads: ReadExecutor::new(connection_runtimes.len(), runtimes.read.metrics().num_workers()),
+            reads: ReadExecutor::new(
+                connection_runtimes.len(),
+                runtimes.read.metrics().num_workers(),
+                options.bucket.clone(),
+            ),
             clients: ClientRegistry::new(connection_runtimes),
             identity: Identity::new(database_id, &options),
             watched_addresses: Mutex::default(),

@@ -2,6 +2,9 @@
 //!
 //! A read costs the time for which it executes, which covers both its CPU time and its wait for the bucket. A connection's
 //! *load* is the mean number of its reads that were executing recently, plus those that are executing or waiting now.
+//!
+//! While the store throttles, the permits of heavy reads shrink with the rate of background work. So scrapers cannot
+//! hold the store at the share of refusals that stops checkpoints and delays the loads of writes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +19,11 @@ const LOAD_WINDOW_SECONDS: f64 = 0.5;
 const MAX_LIGHT_LOAD: f64 = 1.0;
 /// One permit in this many is only for light reads.
 const RESERVE_DIVISOR: usize = 4;
+/// Heavy reads keep this many permits, however much the store throttles.
+const MIN_HEAVY_PERMITS: usize = 16;
+
+/// See [`slotdb_store::Bucket::get_background_share`].
+pub type StoreShare = Box<dyn Fn() -> f64 + Send + Sync>;
 
 pub struct ReadAccount(Mutex<Usage>);
 
@@ -36,18 +44,25 @@ pub struct ReadCharge {
 
 pub struct FairPermits {
     reserved_count: usize,
+    max_heavy_count: usize,
+    get_store_share: StoreShare,
     max_waiting: usize,
     state: Mutex<PermitState>,
 }
 
 struct PermitState {
     free_count: usize,
+    /// The permits of reads that are not light.
+    heavy_count: usize,
     /// By the bits of the load, which sort as it does, and then by arrival.
     waiters: BTreeMap<(u64, u64), oneshot::Sender<FairPermit>>,
     arrival_count: u64,
 }
 
-pub struct FairPermit(Arc<FairPermits>);
+pub struct FairPermit {
+    permits: Arc<FairPermits>,
+    is_heavy: bool,
+}
 
 /// Removes a waiter whose read is cancelled.
 struct WaiterGuard<'a>(&'a FairPermits, (u64, u64));
@@ -103,9 +118,12 @@ impl Drop for ReadCharge {
 }
 
 impl FairPermits {
-    pub fn new(permit_count: usize, max_waiting: usize) -> Arc<Self> {
-        let state = PermitState { free_count: permit_count, waiters: BTreeMap::new(), arrival_count: 0 };
-        Arc::new(Self { reserved_count: permit_count / RESERVE_DIVISOR, max_waiting, state: Mutex::new(state) })
+    pub fn new(permit_count: usize, max_waiting: usize, get_store_share: StoreShare) -> Arc<Self> {
+        let state =
+            PermitState { free_count: permit_count, heavy_count: 0, waiters: BTreeMap::new(), arrival_count: 0 };
+        let reserved_count = permit_count / RESERVE_DIVISOR;
+        let max_heavy_count = permit_count - reserved_count;
+        Arc::new(Self { reserved_count, max_heavy_count, get_store_share, max_waiting, state: Mutex::new(state) })
     }
 
     pub fn try_acquire(self: &Arc<Self>, charge: &ReadCharge) -> Option<FairPermit> {
@@ -130,25 +148,37 @@ impl FairPermits {
         receiver.await.ok()
     }
 
-    /// No waiter could take a free permit, so a read that can overtakes only those with a higher load.
+    /// Unless the store's share has just grown, no waiter could take a free permit, so a read that can overtakes only
+    /// those with a higher load.
     fn take_permit(self: &Arc<Self>, state: &mut PermitState, load: f64) -> Option<FairPermit> {
-        (state.free_count > if load < MAX_LIGHT_LOAD { 0 } else { self.reserved_count }).then(|| {
+        let is_heavy = load >= MAX_LIGHT_LOAD;
+        let is_within_share = || {
+            state.heavy_count < MIN_HEAVY_PERMITS
+                || (state.heavy_count as f64) < self.max_heavy_count as f64 * (self.get_store_share)()
+        };
+        let is_free =
+            if is_heavy { state.free_count > self.reserved_count && is_within_share() } else { state.free_count > 0 };
+        is_free.then(|| {
             state.free_count -= 1;
-            FairPermit(self.clone())
+            state.heavy_count += usize::from(is_heavy);
+            FairPermit { permits: self.clone(), is_heavy }
         })
     }
 }
 
 impl Drop for FairPermit {
     fn drop(&mut self) {
-        let mut state = self.0.state.lock();
+        let (mut state, mut grants) = (self.permits.state.lock(), Vec::new());
         state.free_count += 1;
-        let load = state.waiters.first_key_value().map(|((load_bits, _), _)| f64::from_bits(*load_bits));
-        let Some(permit) = load.and_then(|load| self.0.take_permit(&mut state, load)) else { return };
-        let (_, sender) = state.waiters.pop_first().expect("the waiter was found");
-        // If the waiter has just gone, dropping its permit takes the lock again.
+        state.heavy_count -= usize::from(self.is_heavy);
+        while let Some(load) = state.waiters.first_key_value().map(|((load_bits, _), _)| f64::from_bits(*load_bits))
+            && let Some(permit) = self.permits.take_permit(&mut state, load)
+        {
+            grants.push((state.waiters.pop_first().expect("the waiter was found").1, permit));
+        }
+        // If a waiter has just gone, dropping its permit takes the lock again.
         drop(state);
-        _ = sender.send(permit);
+        grants.into_iter().for_each(|(sender, permit)| _ = sender.send(permit));
     }
 }
 
@@ -168,7 +198,8 @@ mod tests {
 
     #[test]
     fn costly_connection_leaves_a_reserve_waits_behind_others_and_is_refused_first() {
-        let (permits, [scraper, customer]) = (FairPermits::new(8, 2), [(); 2].map(|()| Arc::<ReadAccount>::default()));
+        let (permits, [scraper, customer]) =
+            (FairPermits::new(8, 2, Box::new(|| 1.0)), [(); 2].map(|()| Arc::<ReadAccount>::default()));
         let scraper_charges = [(); 8].map(|()| scraper.create_charge());
         let mut held = Vec::from_iter(scraper_charges.iter().filter_map(|charge| permits.try_acquire(charge)));
         assert_eq!(held.len(), 6);
@@ -187,8 +218,28 @@ mod tests {
     }
 
     #[test]
+    fn heavy_reads_shrink_with_the_share_of_a_throttling_store_and_light_reads_do_not() {
+        let share = Arc::new(Mutex::new(0.0));
+        let shared = share.clone();
+        let permits = FairPermits::new(128, 128, Box::new(move || *shared.lock()));
+        let [scraper, customer] = [(); 2].map(|()| Arc::<ReadAccount>::default());
+        let charges = [(); 100].map(|()| scraper.create_charge());
+        let mut held = Vec::from_iter(charges[1..].iter().filter_map(|charge| permits.try_acquire(charge)));
+        assert_eq!(held.len(), MIN_HEAVY_PERMITS);
+        assert!(permits.try_acquire(&customer.create_charge()).is_some());
+
+        let mut reads = Vec::from_iter(charges[1..].iter().map(|charge| Box::pin(permits.acquire(charge))));
+        assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
+        *share.lock() = 0.5;
+        held.pop();
+        held.extend(reads.iter_mut().filter_map(|read| read.now_or_never().flatten()));
+        assert_eq!(held.len(), 48);
+    }
+
+    #[test]
     fn cancelled_waiter_loses_no_permit() {
-        let (permits, charge) = (FairPermits::new(1, 8), Arc::<ReadAccount>::default().create_charge());
+        let (permits, charge) =
+            (FairPermits::new(1, 8, Box::new(|| 1.0)), Arc::<ReadAccount>::default().create_charge());
         for is_granted in [false, true] {
             let (mut permit, mut read) = (permits.try_acquire(&charge), Box::pin(permits.acquire(&charge)));
             assert!(permit.is_some() && (&mut read).now_or_never().is_none());

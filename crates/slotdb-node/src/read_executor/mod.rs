@@ -11,9 +11,11 @@ use std::time::Instant;
 use parking_lot::{RwLock, RwLockReadGuard};
 use slotdb_cluster::{LocalSnapshot, ReadView, VerdictJob};
 use slotdb_format::model::ReadRequest;
+use slotdb_store::Bucket;
 use slotdb_txn::Catalog;
 use tokio::sync::Semaphore;
 
+use self::fairness::FairPermits;
 use self::inline::InlineBudget;
 pub use self::queue::{NodeReadQueue, Permits, ReadQueue, ReadQueues};
 use crate::clock::convert_from_std;
@@ -37,10 +39,12 @@ pub struct ReadExecutor {
 }
 
 impl ReadExecutor {
-    pub fn new(client_thread_count: usize, read_thread_count: usize) -> Self {
+    pub fn new(client_thread_count: usize, read_thread_count: usize, bucket: Bucket) -> Self {
+        let permits =
+            FairPermits::new(MAX_EXECUTING_READS, MAX_WAITING_READS, Box::new(move || bucket.get_background_share()));
         Self {
             view: RwLock::new(None),
-            queue: NodeReadQueue::new(MAX_EXECUTING_READS, MAX_WAITING_READS, MAX_COSTLY_READ_BYTES, read_thread_count),
+            queue: NodeReadQueue::new(permits, MAX_COSTLY_READ_BYTES, read_thread_count),
             history_permits: Semaphore::new(MAX_EXECUTING_HISTORY_READS),
             inline_budgets: (0..client_thread_count).map(|_| InlineBudget::default()).collect(),
             view_read_count: AtomicU64::new(0),

@@ -66,10 +66,10 @@ impl Permits {
 }
 
 impl NodeReadQueue {
-    pub fn new(max_executing: usize, max_waiting: usize, max_costly_bytes: usize, turn_count: usize) -> Self {
+    pub fn new(executing: Arc<FairPermits>, max_costly_bytes: usize, turn_count: usize) -> Self {
         assert!(max_costly_bytes >= MAX_READ_BYTES, "max_costly_bytes admits the largest read");
         Self {
-            executing: FairPermits::new(max_executing, max_waiting),
+            executing,
             costly_bytes: Arc::new(Semaphore::new(max_costly_bytes)),
             cpu_turns: Arc::new(Semaphore::new(turn_count)),
         }
@@ -187,7 +187,7 @@ mod tests {
 
     #[test]
     fn only_light_reads_run_without_a_turn() {
-        let node = NodeReadQueue::new(1, 0, MAX_READ_BYTES, 1);
+        let node = NodeReadQueue::new(FairPermits::new(1, 0, Box::new(|| 1.0)), MAX_READ_BYTES, 1);
         let run_read = |is_light| node.run_in_turns(is_light, async {}).now_or_never().is_some();
         assert_eq!(node.run_in_turns(false, async { [true, false].map(run_read) }).now_or_never(), Some([true, false]));
         let mut waiting_read = Box::pin(node.run_in_turns(false, std::future::pending::<()>()));
@@ -197,7 +197,7 @@ mod tests {
     #[test]
     fn costly_reads_are_bounded_by_bytes_and_leave_their_cheap_permits_to_others() {
         let [first, second, third] = [(); 3].map(|()| ReadQueue::new(1, MAX_READ_BYTES));
-        let node = NodeReadQueue::new(1, 0, 2 * MAX_READ_BYTES, 1);
+        let node = NodeReadQueue::new(FairPermits::new(1, 0, Box::new(|| 1.0)), 2 * MAX_READ_BYTES, 1);
         let [first, second, third] = [&first, &second, &third].map(|connection| ReadQueues { connection, node: &node });
         let start_read = |queues: ReadQueues<'_>, total_bytes| {
             let mut permits = queues.try_admit_read().expect("no cheap read is executing");

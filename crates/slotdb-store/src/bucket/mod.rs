@@ -168,6 +168,11 @@ impl Bucket {
         self.rate_limits.set_background_pause(is_paused.then_some(self.request_timeout));
     }
 
+    /// It is 1 unless the store throttles requests, and falls while it refuses more than one in 64.
+    pub fn get_background_share(&self) -> f64 {
+        self.rate_limits.get_background_share()
+    }
+
     /// HTTP attempts of both clients.
     pub fn get_request_counts(&self) -> RequestCounts {
         self.counters.get_counts()

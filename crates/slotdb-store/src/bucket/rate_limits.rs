@@ -106,6 +106,11 @@ impl RateLimits {
         _ = timeout_at(deadline, receiver.changed()).await;
     }
 
+    /// The rate of background work as a fraction of the unlimited one.
+    pub fn get_background_share(&self) -> f64 {
+        *self.background.rate.lock() / UNLIMITED_RATE
+    }
+
     /// Background work yields to every other request.
     pub fn record_result<T>(&self, result: &Result<T, BucketError>) {
         self.background.record_response(result.as_ref().is_err_and(BucketError::is_throttled));
