@@ -19,6 +19,11 @@ impl BufferBudget {
     pub fn new(limit_bytes: usize) -> Arc<Self> {
         Arc::new(Self { used_bytes: AtomicUsize::new(0), limit_bytes })
     }
+
+    /// Whether less than a quarter is free.
+    pub fn is_nearly_full(&self) -> bool {
+        self.used_bytes.load(Relaxed) > self.limit_bytes / 4 * 3
+    }
 }
 
 /// A part of a budget, which is returned on drop.

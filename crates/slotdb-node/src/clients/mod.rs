@@ -34,6 +34,8 @@ pub struct ClientRegistry {
     /// One for each of `runtimes`, with the connections that it serves.
     shards: Box<[Mutex<HashMap<ConnectionId, SharedOutput>>]>,
     pub runtimes: Vec<Handle>,
+    /// One permit for each of `runtimes`, which its frequent readers take in turns.
+    pub read_turns: Box<[Arc<Semaphore>]>,
     client_count: AtomicU64,
     /// Incomplete input frames and unsent output.
     pub buffer_budget: Arc<BufferBudget>,
@@ -50,6 +52,7 @@ impl ClientRegistry {
     pub fn new(runtimes: Vec<Handle>) -> Self {
         Self {
             shards: runtimes.iter().map(|_| Mutex::default()).collect(),
+            read_turns: runtimes.iter().map(|_| Arc::new(Semaphore::new(1))).collect(),
             runtimes,
             client_count: AtomicU64::new(0),
             buffer_budget: BufferBudget::new(BUFFER_BUDGET_BYTES),

@@ -126,8 +126,14 @@ impl ClientOutput {
         self.sent_bytes
     }
 
-    /// An admitted request holds its reservation until its response is queued.
-    pub fn admit_read(&mut self, request_id: RequestId, kind: ReadKind, frame_bytes: usize) -> ReadAdmission {
+    /// An admitted request holds its reservation until its response is queued. Without `has_room`, only a watch is admitted.
+    pub fn admit_read(
+        &mut self,
+        request_id: RequestId,
+        kind: ReadKind,
+        frame_bytes: usize,
+        has_room: bool,
+    ) -> ReadAdmission {
         if self.read_sizes.contains_key(&request_id) {
             return ReadAdmission::Duplicate;
         }
@@ -139,7 +145,7 @@ impl ClientOutput {
         };
         let reservation = self.get_reservation(kind);
         let total_bytes = reservation.get_size_bytes() + size_bytes;
-        if total_bytes > limit_bytes || !reservation.resize(total_bytes) {
+        if (kind == ReadKind::Other && !has_room) || total_bytes > limit_bytes || !reservation.resize(total_bytes) {
             return ReadAdmission::Refused;
         }
         self.read_sizes.insert(request_id, (kind, size_bytes));

@@ -20,12 +20,14 @@ use slotdb_format::wire::{
     ClientRequest, ClientResponse, Refusal, RequestError, RequestFrame, decode_request_frame, validate_application_name,
 };
 use slotdb_net::{Connection, FrameReader, NetError};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::STALL_TIMEOUT;
 use super::named_filter::NamedFilter;
 use super::rare_events::RareEvents;
+use super::read_turns::{MAX_READS_PER_TURN, ReadTurns};
 use super::submissions::{CheckedSubmissions, SubmissionChecker};
 use crate::Access;
 use crate::budget::{Reservation, get_metered_bytes};
@@ -74,6 +76,7 @@ pub async fn serve_client(
     connection: Connection,
     grant: Grant,
     label: Arc<ClientLabel>,
+    read_turns: Option<Arc<Semaphore>>,
 ) {
     let Grant { access, owner, granted_at, revocation, .. } = grant;
     let (meter, response_meter) = context.statistics.create_meters(label);
@@ -108,6 +111,8 @@ pub async fn serve_client(
         input_reservation: Reservation::new(context.clients.buffer_budget.clone()),
         events: Vec::new(),
         first_read_at: None,
+        read_turns: ReadTurns::new(read_turns),
+        has_unhandled_input: true,
         input_bytes_at_check: None,
         sent_bytes_when_blocked: None,
     };
@@ -156,6 +161,9 @@ struct ClientConnection<'a> {
     events: Vec<SizedEvent>,
     /// When the first read of the current run of frames was started here.
     first_read_at: Option<std::time::Instant>,
+    read_turns: ReadTurns,
+    /// `reader` may have a complete frame.
+    has_unhandled_input: bool,
     /// The size of the incomplete frame at the last check of the progress, if none has completed since.
     input_bytes_at_check: Option<usize>,
     /// The output's progress at that check, if it had unsent bytes.
@@ -165,8 +173,12 @@ struct ClientConnection<'a> {
 impl ClientConnection<'_> {
     fn poll_connection(&mut self, task: &mut task::Context<'_>) -> Poll<Result<std::convert::Infallible, CloseReason>> {
         let mut handled_bytes = 0;
+        self.read_turns.end_turn();
         loop {
-            handled_bytes += self.handle_frames(task)?;
+            let is_admitted = !self.has_unhandled_input || self.read_turns.poll_admission(task);
+            if is_admitted {
+                handled_bytes += self.handle_frames(task)?;
+            }
             let mut output = self.output.lock();
             output.flush();
             if output.is_failed() {
@@ -178,12 +190,12 @@ impl ClientConnection<'_> {
             if !self.input_reservation.resize(get_metered_bytes(input_bytes)) {
                 return Poll::Ready(Err(CloseReason::Overloaded));
             }
-            if is_backlogged || self.quota.is_exhausted() || self.checker.is_full() {
-                return Poll::Pending;
-            }
-            if handled_bytes >= YIELD_BYTES {
+            if is_admitted && (self.read_turns.has_turn() || self.has_unhandled_input || handled_bytes >= YIELD_BYTES) {
                 // Unlike a plain wake-up, this also lets the runtime poll the other sockets first.
                 ready!(pin!(tokio::task::yield_now()).poll(task));
+            }
+            if !is_admitted || is_backlogged || self.quota.is_exhausted() || self.checker.is_full() {
+                return Poll::Pending;
             }
             // An incomplete TLS record buffers no bytes, and the subscription may be inside it.
             let is_uploading =
@@ -191,6 +203,7 @@ impl ClientConnection<'_> {
             self.next_pong_at =
                 is_uploading.then(|| self.next_pong_at.unwrap_or_else(|| Instant::now() + UPLOAD_PONG_INTERVAL));
             ready!(self.reader.poll_fill_buffer(task))?;
+            self.has_unhandled_input = true;
             self.report_upload();
         }
     }
@@ -219,11 +232,13 @@ impl ClientConnection<'_> {
         Ok(())
     }
 
-    /// Handles every complete frame and finished check, then takes the input queue's lock once. Returns the frames' size.
+    /// Handles every finished check, and the complete frames up to the reads of one turn. Then takes the input queue's
+    /// lock once. Returns the frames' size.
     fn handle_frames(&mut self, task: &mut task::Context<'_>) -> Result<usize, CloseReason> {
         self.first_read_at = None;
         let initial_bytes = self.reader.get_buffered_bytes();
-        loop {
+        let mut read_count = 0;
+        while read_count < MAX_READS_PER_TURN {
             let buffered_bytes = self.reader.get_buffered_bytes();
             let decode_body = |body: &[u8]| {
                 ARENA.with_borrow_mut(|arena| match &self.adapter {
@@ -242,10 +257,15 @@ impl ClientConnection<'_> {
                     self.checker.add_submission(submission, sample)
                 }
                 RequestFrame::Other(request) => {
+                    if let ClientRequest::Read { .. } = request {
+                        read_count += 1;
+                        self.read_turns.record_read(*self.first_read_at.get_or_insert_with(std::time::Instant::now));
+                    }
                     self.handle_request(request, buffered_bytes - self.reader.get_buffered_bytes())?
                 }
             }
         }
+        self.has_unhandled_input = read_count == MAX_READS_PER_TURN;
         let CheckedSubmissions { valid, failed } = self.checker.poll_checked(task).map_err(NetError::from)?;
         for (intent_id, error) in failed {
             self.count_refusal(&error);
@@ -323,7 +343,9 @@ impl ClientConnection<'_> {
             }
             ClientRequest::Status { request_id } => (*request_id, ReadKind::Other, Ok(())),
         };
-        let admission = self.output.lock().admit_read(request_id, kind, frame_bytes);
+        // The rest of the node's budget is for the other connections.
+        let has_room = !self.read_turns.is_frequent() || !self.context.clients.read_budget.is_nearly_full();
+        let admission = self.output.lock().admit_read(request_id, kind, frame_bytes, has_room);
         let error = match (admission, result) {
             (ReadAdmission::Duplicate, _) => return Ok(()),
             (ReadAdmission::Admitted, Ok(())) => return self.dispatch_request(request, frame_bytes),

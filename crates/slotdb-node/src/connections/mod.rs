@@ -10,6 +10,7 @@ mod movable_socket;
 mod named_filter;
 mod peer;
 mod rare_events;
+mod read_turns;
 mod requests;
 mod responses;
 mod submissions;
@@ -128,7 +129,7 @@ pub async fn serve_local(context: Arc<Context>, stream: DuplexStream, grant: Gra
         false => context.identity.check_serving(),
     };
     if connection.receive_hello(context.identity.database_id, admit_hello).await.is_ok() {
-        client::serve_client(&context, context.clients.allocate_client_id(), connection, grant, label).await;
+        client::serve_client(&context, context.clients.allocate_client_id(), connection, grant, label, None).await;
     }
 }
 
@@ -157,7 +158,8 @@ async fn serve_socket(
             let runtime = destination.get_or_init(|| context.clients.get_runtime(connection_id).clone());
             runtime.spawn(async move {
                 let Admission { grant, descriptor: _descriptor, _client_permit, .. } = admission;
-                client::serve_client(&context, connection_id, connection, grant, label).await;
+                let turns = context.clients.read_turns[context.clients.get_shard_index(connection_id)].clone();
+                client::serve_client(&context, connection_id, connection, grant, label, Some(turns)).await;
             });
         }
         // Anyone who reaches the port can cause these, so they must not fill the log by default.
