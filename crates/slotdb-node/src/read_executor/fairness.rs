@@ -1,7 +1,7 @@
 //! Charges reads to their connection, and gives the node's permits to the connections that have used the least.
 //!
 //! A read costs the time for which it executes, which covers both its CPU time and its wait for the bucket. A connection's
-//! *load* is the mean number of its reads that were executing recently, plus those that are executing or waiting now.
+//! *load* is the mean number of its reads that were executing recently, plus a part for each that is executing or waiting now.
 //!
 //! While the store throttles, the permits of heavy reads shrink with the rate of background work. So scrapers cannot
 //! hold the store at the share of refusals that stops checkpoints and delays the loads of writes.
@@ -17,6 +17,8 @@ use tokio::sync::oneshot;
 const LOAD_WINDOW_SECONDS: f64 = 0.5;
 /// A read whose connection has less load is *light*.
 const MAX_LIGHT_LOAD: f64 = 1.0;
+/// What an unfinished read adds to the load. A slow read or two must not put a connection among the scrapers.
+const ACTIVE_READ_LOAD: f64 = 0.25;
 /// One permit in this many is only for light reads.
 const RESERVE_DIVISOR: usize = 4;
 /// Heavy reads keep this many permits, however much the store throttles.
@@ -92,7 +94,7 @@ impl Usage {
     }
 
     fn get_load(&self, now: Instant) -> f64 {
-        self.get_mean_count(now) + f64::from(self.active_count)
+        self.get_mean_count(now) + f64::from(self.active_count) * ACTIVE_READ_LOAD
     }
 }
 
@@ -200,15 +202,16 @@ mod tests {
     fn costly_connection_leaves_a_reserve_waits_behind_others_and_is_refused_first() {
         let (permits, [scraper, customer]) =
             (FairPermits::new(8, 2, Box::new(|| 1.0)), [(); 2].map(|()| Arc::<ReadAccount>::default()));
+        let _earlier_charges = [(); 3].map(|()| scraper.create_charge());
         let scraper_charges = [(); 8].map(|()| scraper.create_charge());
         let mut held = Vec::from_iter(scraper_charges.iter().filter_map(|charge| permits.try_acquire(charge)));
         assert_eq!(held.len(), 6);
         let mut scraper_reads = [6, 7].map(|index| Box::pin(permits.acquire(&scraper_charges[index])));
         assert!(scraper_reads.iter_mut().all(|read| read.now_or_never().is_none()));
 
-        let customer_charges = [(); 2].map(|()| customer.create_charge());
-        drop(permits.try_acquire(&customer_charges[0]).expect("a light read takes the reserve"));
-        let mut customer_read = Box::pin(permits.acquire(&customer_charges[1]));
+        let customer_charges = [(); 5].map(|()| customer.create_charge());
+        drop(permits.try_acquire(&customer_charges[3]).expect("a light read takes the reserve"));
+        let mut customer_read = Box::pin(permits.acquire(&customer_charges[4]));
         assert!((&mut customer_read).now_or_never().is_none());
         assert!(matches!((&mut scraper_reads[1]).now_or_never(), Some(None)), "the highest load is refused");
         held.pop();
@@ -224,11 +227,11 @@ mod tests {
         let permits = FairPermits::new(128, 128, Box::new(move || *shared.lock()));
         let [scraper, customer] = [(); 2].map(|()| Arc::<ReadAccount>::default());
         let charges = [(); 100].map(|()| scraper.create_charge());
-        let mut held = Vec::from_iter(charges[1..].iter().filter_map(|charge| permits.try_acquire(charge)));
+        let mut held = Vec::from_iter(charges[4..].iter().filter_map(|charge| permits.try_acquire(charge)));
         assert_eq!(held.len(), MIN_HEAVY_PERMITS);
         assert!(permits.try_acquire(&customer.create_charge()).is_some());
 
-        let mut reads = Vec::from_iter(charges[1..].iter().map(|charge| Box::pin(permits.acquire(charge))));
+        let mut reads = Vec::from_iter(charges[4..].iter().map(|charge| Box::pin(permits.acquire(charge))));
         assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
         *share.lock() = 0.5;
         held.pop();

@@ -20,8 +20,8 @@ use self::inline::InlineBudget;
 pub use self::queue::{NodeReadQueue, Permits, ReadQueue, ReadQueues};
 use crate::clock::convert_from_std;
 
-/// Reads that hold little memory.
-const MAX_EXECUTING_READS: usize = 512;
+/// Reads that hold little memory. Those that wait for a peer or the store must leave permits for cached ones.
+const MAX_EXECUTING_READS: usize = 2048;
 const MAX_WAITING_READS: usize = 4096;
 /// The rows that all other executing reads hold. Encoding a response briefly doubles its share.
 const MAX_COSTLY_READ_BYTES: usize = 256 << 20;

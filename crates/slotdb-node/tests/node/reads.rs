@@ -77,7 +77,7 @@ async fn assert_excess_is_refused(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reads_beyond_the_capacity_of_the_node_are_refused_while_writes_commit() {
     for consistency in [Consistency::Local, Consistency::Strong] {
-        assert_excess_is_refused(consistency, 150, 32, 512 + 4096).await;
+        assert_excess_is_refused(consistency, 260, 32, 2048 + 4096).await;
     }
 }
 
@@ -125,14 +125,14 @@ async fn reads_stop_when_their_caller_has_gone() {
     let other = connect_client(&nodes).await.with_consistency(Consistency::Local).with_route(Route::Log);
     assert!(other.insert(TABLE, -1, vec![1]).await.unwrap().is_accepted());
     for (is_closed, timeout) in [(true, Duration::from_secs(3600)), (false, Duration::from_secs(2))] {
-        let clients = futures::future::join_all((0..16).map(|_| connect_client(&nodes))).await;
+        let clients = futures::future::join_all((0..64).map(|_| connect_client(&nodes))).await;
         let read_count = nodes[0].get_status().await.unwrap().read_count;
         block_table_reads(&emulator);
         // These take every permit of the node.
         let handles = clients.iter().map(|client| client.with_consistency(Consistency::Local).with_timeout(timeout));
         let reads: JoinSet<_> = handles.flat_map(|client| (0..32).map(move |_| count_rows(client.clone()))).collect();
         wait_until("the reads have started", async || {
-            nodes[0].get_status().await.unwrap().read_count >= read_count + 512
+            nodes[0].get_status().await.unwrap().read_count >= read_count + 2048
         })
         .await;
         if is_closed {
