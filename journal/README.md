@@ -127,6 +127,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The national on-sale as a benchmark](national-benchmark.md)
 - [The CPU of the client and the workers](client-cpu.md)
 - [Watches and views](watches.md)
+- [The page cache](page-cache.md)
+- [Connection threads, and scrapers](connection-threads.md)
 - [The limit on separate machines](network-roofline.md)
 - [Tuning the peer](peer-slatedb.md)
 - [Comparison with the previous release](release-comparison.md)

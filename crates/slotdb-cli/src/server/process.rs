@@ -96,7 +96,7 @@ fn create_runtime(name: &str, thread_count: usize) -> anyhow::Result<Runtime> {
 /// The thread ends with the process. See `journal/connection-threads.md`.
 fn start_connection_thread() -> std::io::Result<Handle> {
     // Verdicts are wake-ups from another thread. By default a busy thread takes one of those for 30 other tasks.
-    let runtime = Builder::new_current_thread().global_queue_interval(1).enable_all().build()?;
+    let runtime = Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
     let handle = runtime.handle().clone();
     let run_tasks = move || runtime.block_on(std::future::pending::<()>());
     std::thread::Builder::new().name("slotdb-client".to_owned()).spawn(run_tasks).map(|_| handle)

@@ -27,7 +27,7 @@ use tokio_util::sync::CancellationToken;
 use super::STALL_TIMEOUT;
 use super::named_filter::NamedFilter;
 use super::rare_events::RareEvents;
-use super::read_turns::{MAX_READS_PER_TURN, ReadTurns};
+use super::read_turns::ReadTurns;
 use super::submissions::{CheckedSubmissions, SubmissionChecker};
 use crate::Access;
 use crate::budget::{Reservation, get_metered_bytes};
@@ -238,7 +238,7 @@ impl ClientConnection<'_> {
         self.first_read_at = None;
         let initial_bytes = self.reader.get_buffered_bytes();
         let mut read_count = 0;
-        while read_count < MAX_READS_PER_TURN {
+        while !self.read_turns.is_run_complete(read_count) {
             let buffered_bytes = self.reader.get_buffered_bytes();
             let decode_body = |body: &[u8]| {
                 ARENA.with_borrow_mut(|arena| match &self.adapter {
@@ -265,7 +265,7 @@ impl ClientConnection<'_> {
                 }
             }
         }
-        self.has_unhandled_input = read_count == MAX_READS_PER_TURN;
+        self.has_unhandled_input = self.read_turns.is_run_complete(read_count);
         let CheckedSubmissions { valid, failed } = self.checker.poll_checked(task).map_err(NetError::from)?;
         for (intent_id, error) in failed {
             self.count_refusal(&error);

@@ -10,8 +10,10 @@ use tokio_util::sync::PollSemaphore;
 
 /// A connection that sends more is *frequent*, after a burst of as many.
 const MAX_INFREQUENT_READS_PER_SECOND: f64 = 50.0;
+/// A client that reconnects sends all its reads again, so a new connection has no burst.
+const INITIAL_TOKEN_COUNT: f64 = 4.0;
 /// About half a millisecond.
-pub const MAX_READS_PER_TURN: usize = 32;
+const MAX_READS_PER_TURN: usize = 32;
 
 pub struct ReadTurns {
     /// `None` for a connection that does not run on a thread of the connections.
@@ -26,7 +28,7 @@ pub struct ReadTurns {
 impl ReadTurns {
     /// `turns` has one permit.
     pub fn new(turns: Option<Arc<Semaphore>>) -> Self {
-        let (turns, token_count) = (turns.map(PollSemaphore::new), MAX_INFREQUENT_READS_PER_SECOND);
+        let (turns, token_count) = (turns.map(PollSemaphore::new), INITIAL_TOKEN_COUNT);
         Self { turns, turn: None, token_count, updated_at: Instant::now(), is_waiting: false }
     }
 
@@ -50,6 +52,11 @@ impl ReadTurns {
             self.is_waiting = poll.is_pending();
         }
         !self.is_waiting
+    }
+
+    /// Whether a run of frames that has had `read_count` reads must end.
+    pub fn is_run_complete(&self, read_count: usize) -> bool {
+        read_count >= MAX_READS_PER_TURN || (read_count > 0 && self.is_frequent() && !self.has_turn())
     }
 
     pub fn has_turn(&self) -> bool {
@@ -87,6 +94,7 @@ mod tests {
         assert!(first.poll_admission(task) && first.has_turn());
         assert!(!second.poll_admission(task));
         assert!(customer.poll_admission(task) && !customer.has_turn());
+        assert!(!first.is_run_complete(1) && first.is_run_complete(MAX_READS_PER_TURN) && second.is_run_complete(1));
         first.end_turn();
         assert!(!first.poll_admission(task) && second.poll_admission(task));
         second.record_read(now + Duration::from_secs(2));

@@ -54,13 +54,15 @@ async fn assert_excess_is_refused(
     let writer = clients.pop().unwrap();
     assert!(writer.insert(TABLE, -1, vec![1]).await.unwrap().is_accepted());
     block_table_reads(&emulator);
-    let mut reads: JoinSet<_> = clients
-        .iter()
-        .flat_map(|client| (0..read_count).map(|_| count_rows(client.with_timeout(Duration::from_secs(120)))))
-        .collect();
-    while reads.len() > admitted_count {
-        let result = reads.join_next().await.unwrap().unwrap();
-        assert!(matches!(result, Err(Error::Refused(RefusalReason::Overloaded))), "{result:?}");
+    // The reserve fills only with light reads that arrive after the others have taken their permits.
+    let mut reads = JoinSet::new();
+    for group in clients.chunks(admitted_count / read_count + 1) {
+        let handles = group.iter().map(|client| client.with_timeout(Duration::from_secs(120)));
+        reads.extend(handles.flat_map(|client| (0..read_count).map(move |_| count_rows(client.clone()))));
+        while reads.len() > admitted_count {
+            let result = reads.join_next().await.unwrap().unwrap();
+            assert!(matches!(result, Err(Error::Refused(RefusalReason::Overloaded))), "{result:?}");
+        }
     }
     assert!(writer.insert(TABLE, -2, vec![1]).await.unwrap().is_accepted());
     tokio::time::sleep(Duration::from_millis(1500)).await;
@@ -77,7 +79,7 @@ async fn assert_excess_is_refused(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reads_beyond_the_capacity_of_the_node_are_refused_while_writes_commit() {
     for consistency in [Consistency::Local, Consistency::Strong] {
-        assert_excess_is_refused(consistency, 260, 32, 2048 + 4096).await;
+        assert_excess_is_refused(consistency, 330, 32, 2048 + 4096).await;
     }
 }
 
