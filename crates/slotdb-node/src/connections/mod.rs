@@ -159,6 +159,10 @@ async fn serve_socket(
             runtime.spawn(async move {
                 let Admission { grant, descriptor: _descriptor, _client_permit, .. } = admission;
                 let turns = context.clients.read_turns[context.clients.get_shard_index(connection_id)].clone();
+                // Overloaded clients reconnect by the thousand.
+                let turn = turns.acquire().await;
+                tokio::task::yield_now().await;
+                drop(turn);
                 client::serve_client(&context, connection_id, connection, grant, label, Some(turns)).await;
             });
         }

@@ -12,8 +12,8 @@ use tokio_util::sync::PollSemaphore;
 const MAX_INFREQUENT_READS_PER_SECOND: f64 = 50.0;
 /// A client that reconnects sends all its reads again, so a new connection has no burst.
 const INITIAL_TOKEN_COUNT: f64 = 4.0;
-/// About half a millisecond.
-const MAX_READS_PER_TURN: usize = 32;
+/// About 0.2 ms. A client that waits long for its next turn reconnects.
+const MAX_READS_PER_TURN: usize = 8;
 
 pub struct ReadTurns {
     /// `None` for a connection that does not run on a thread of the connections.
