@@ -50,3 +50,14 @@ A slow recovery after these runs looked like starved checkpoints, but took 22 s 
 | Connections run in the order of their wake-ups | 1,546 | 4,491 / 9,824 | 1,559 |
 | Frequent readers take turns, and leave a quarter of the budget | 3,080-3,123 | 1,357-1,519 / 5,679-5,783 | 0 |
 | Wake-ups from other threads go first | 4,682 | 1,019 / 6,572 | 0 |
+| They alternate with the others; a new connection has a burst of 4 reads | 4,710 | 778 / 6,437 | 0 |
+| Turns of 4 reads instead of 32 (3 s) | All | 275 / 3,242 | 11 |
+| Turns of 8, and a new connection starts in a turn (3 s) | 3,648 | 47 / 4,666 | 0 |
+
+A profile showed the cause of the middle rows: scrapers that wait longer than their ping timeout reconnect and resend, and the new connections queued ahead of verdicts.
+The last row is the default. It restores the median, but **the target for the p99 is missed by far**. Probably a buyer that loses its connection then waits behind the scrapers' reconnections; that was not traced.
+The next step is to keep waiting clients connected, or to refuse their reads at once.
+
+## Watches
+
+No valid timing of 100,000 watches with segments exists: the two runs had a host that withheld a large share of the CPU time. Neither had a violation.
