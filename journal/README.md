@@ -115,6 +115,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Measurements
 
+- [Compiler settings, huge pages and checksums](compiler-settings.md)
 - [The baseline](baseline.md)
 - [A benchmark that can offer and check a million writes a second](benchmark-capacity.md)
 - [The benchmark harness and its checker](benchmark-harness.md)

@@ -79,6 +79,11 @@ Of the 11 expected failures in `sim/clocks.rs`, 6 pass with their limits. The ot
 - `assert_harmless` searches 100 seeds instead of 10 for one that sends each kind of request. `GET resume-slot` occurs in 2 of 30, before and after this change.
 - The tests of the clock probe, the period check, the votes and reads that wait for `time-lags` went with their code. `clock::tests` has the conversion's cases.
 
+## A follower that was behind, at cluster version 4
+
+The tester, a model, confirmed a lead from reading. After 70 s without lease and checkpoint PUTs, a restarted follower compared the lease with the head of its old checkpoint, found no period without a reading, and as the next leader erased the evidence.
+Comparing with the leader's present time instead would refuse every downtime. So the leader now sends the period that it has inherited, answers only once it knows it, and a follower trusts a lease that is marked as inherited.
+
 ## What remains
 
 - A hypervisor that hides a pause from `CLOCK_BOOTTIME` breaks the staleness bound. If it hides the pause from the wall clock too, log time lags by it.

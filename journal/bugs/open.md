@@ -13,8 +13,7 @@
 These tests can fail: [`.ci/upgrade`](starved-upgrade-refuses-old-clients.md), [`.ci/stores`](azurite-accepts-no-connections.md) and the audits on a machine without free CPU time.
 One test of the store routes [can fail on other seeds](stalls-of-ten-seeds.md). A failover stalls while no node can list the inbox.
 
-## Seeds that fail at `b66bfe37`, not traced
+## Seeds that fail at `b66bfe37`
 
-- `SnapshotRead`: 140021666.
 - `Progress`: 140023346, in which [checkpoints wait for slow merges](stalls-of-ten-seeds.md).
 - `Progress`: 150012733, at `8f719b24`. The leader allows 6 pending writes and has no cache. It keeps deciding one client's backlog, while another client's write waits for 15 s.
