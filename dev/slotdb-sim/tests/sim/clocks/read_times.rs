@@ -17,6 +17,7 @@ fn restart_after_slow_leader_with(
     on_downtime: fn(&mut Simulation),
 ) -> i64 {
     scenario.nodes.iter_mut().for_each(|node| node.retention.default_ms = 3_600_000);
+    let first_version = scenario.nodes[0].tuning.max_cluster_version;
     let (mut simulation, rate) = WrongRate::start_scenario(scenario, NodeRole::Leader, -8);
     fail_requests(&mut simulation, failing_kinds);
     rate.run_seconds(&mut simulation, 67);
@@ -37,7 +38,7 @@ fn restart_after_slow_leader_with(
     let has_later_write = simulation.get_statistics().read_count > 0 && write_time <= earlier_time;
     assert!(!has_later_write, "{failing_kinds:?}: a time selects a write that started 3 s later; step_ms is {step_ms}");
     // Without a record, nothing shows whether peers have corrected the slow leader.
-    let is_unrecorded = simulation.get_cluster_version(0) == Some(ClusterVersion::V4);
+    let is_unrecorded = first_version == ClusterVersion::V4;
     assert!(!is_unrecorded || simulation.get_statistics().read_count == 0, "a time without a reading is accepted");
     step_ms
 }
