@@ -138,3 +138,6 @@ the scanner visits the entries of a block that precede every other source withou
 The guess that the row-by-row functions were the cause was wrong: they are about a tenth of the revenue report. About half of a count is the lookup of each block in the index and the cache,
 and a statement samples its table before any part starts. Stored row counts for each table would remove the first only where no other run overlaps.
 The search is bound by two vector searches of each row, for a backslash and for the name.
+
+`--neighbour reports` at scale 0.3 of the national preset, on an idle machine: hold p99 41.6, 40.7 and 40.5 alone, and 48.7, 42.4 and 43.1 beside it, so the bound of 15 ms is met at that scale.
+The neighbour took about five cores of one node. It sends filtered counts over HTTP, not SQL, and higher scales were not run.

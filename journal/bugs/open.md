@@ -17,3 +17,5 @@ One test of the store routes [can fail on other seeds](stalls-of-ten-seeds.md). 
 
 - `Progress`: 140023346, in which [checkpoints wait for slow merges](stalls-of-ten-seeds.md).
 - `Progress`: 150012733, at `8f719b24`. The leader allows 6 pending writes and has no cache. It keeps deciding one client's backlog, while another client's write waits for 15 s.
+- `Progress`: 150000336, on a development build shortly before `5efcd057`; four other builds of that hour pass the seed. A node whose store requests fail has checkpoint duty, and writes the tables and archive objects of a checkpoint through its peers.
+  No checkpoint is published for the next 15 s, and the leader refuses writes at its memory limit.
