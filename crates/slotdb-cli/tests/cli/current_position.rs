@@ -125,7 +125,7 @@ fn watch_prints_a_change_at_the_position_of_a_discarded_batch() {
 fn replace_node(store: &Store, node: &mut Server) -> Server {
     node.stop(Signal::KILL);
     store.emulator.clear_faults();
-    Server::start(&mut store.create_command(LIVE, &["bench", "node", "--listen", &node.addresses]))
+    Server::start(&mut store.create_command(LIVE, &["bench", "node", "--listen", &node.addresses, "--no-http"]))
 }
 
 #[test]
@@ -175,7 +175,9 @@ fn watch_finds_its_start_after_its_node_has_restarted_from_a_later_checkpoint() 
         store.wait_for_checkpoint(&put_row(&successor, &["t", "9", "0"]));
         assert_eq!(successor.run_client(&["get", "t", "1"]).exit_code == Some(0), is_write_committed);
         successor.stop(Signal::TERM);
-        let _node = Server::start(&mut store.create_command(LIVE, &["bench", "node", "--listen", &node.addresses]));
+        let _node = Server::start(
+            &mut store.create_command(LIVE, &["bench", "node", "--listen", &node.addresses, "--no-http"]),
+        );
         kill_process(Pid::from_child(&watch), Signal::CONT).unwrap();
         let output = Output::from(watch.wait_with_output().unwrap());
         let messages = Vec::from_iter(messages.map(Result::unwrap));

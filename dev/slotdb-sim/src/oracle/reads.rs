@@ -154,11 +154,15 @@ impl Oracle {
         if let (Query::Scan { table, index, range, is_reverse, selection, .. }, QueryResult::Page { rows, remaining }) =
             (query, &mut actual)
         {
-            let scan = |range: &KeyRange| {
-                let rows =
-                    self.evaluator.tables.scan_rows(table, index.as_ref(), range, response.position, unfolded)?;
-                Some(super::selection::select_rows(rows, selection.as_deref()))
+            let scan_whole_rows = |range: &KeyRange| {
+                self.evaluator.tables.scan_rows(table, index.as_ref(), range, response.position, unfolded)
             };
+            let scan =
+                |range: &KeyRange| Some(super::selection::select_rows(scan_whole_rows(range)?, selection.as_deref()));
+            // The size limit of an index's page counts the rows that it has read, before their selection.
+            let mut read_rows = index.as_ref().and_then(|_| scan_whole_rows(range)).unwrap_or_default();
+            let unread_rows = remaining.as_ref().and_then(scan_whole_rows).unwrap_or_default();
+            read_rows.retain(|row| unread_rows.iter().all(|unread| unread.key != row.key));
             let mut parts = [rows.clone(), remaining.take().as_ref().and_then(scan).unwrap_or_default()];
             if *is_reverse {
                 parts[0].reverse();
@@ -171,7 +175,7 @@ impl Oracle {
                 scan(range)
             );
             if let Some(QueryResult::Page { rows: expected_rows, .. }) = &mut expected
-                && has_reached_size_limit(rows)
+                && (has_reached_size_limit(rows) || has_reached_size_limit(&read_rows))
             {
                 expected_rows.truncate(rows.len());
             }
