@@ -13,7 +13,16 @@
 These tests can fail: [`.ci/upgrade`](starved-upgrade-refuses-old-clients.md), [`.ci/stores`](azurite-accepts-no-connections.md) and the audits on a machine without free CPU time.
 One test of the store routes [can fail on other seeds](stalls-of-ten-seeds.md). A failover stalls while no node can list the inbox.
 
-## Seeds that fail at `b66bfe37`
+## Seeds that fail
+
+Eight of the seeds 160000000 to 160099999 fail at `8725248e`:
+
+- `Progress`, a resolve waits for 15 s: 160001255, 160037920 and 160087968. Not traced.
+- `Progress`, the checkpoint stays behind: 160020746, 160075686, 160083366 and 160091926. In the first two a checkpoint is still published every second. The earlier 100,000 seeds had no such failure.
+- `SnapshotRead`: 160044466 was a fault of the oracle, now corrected. A page of an index scan ended after 4 MiB of whole rows, with the right remaining range. A second reader, a model, found that no wrong row can pass,
+  but that the exemption also covers scans of included fields, which read no row.
+
+On other commits:
 
 - `Progress`: 140023346, in which [checkpoints wait for slow merges](stalls-of-ten-seeds.md).
 - `Progress`: 150012733, at `8f719b24`. The leader allows 6 pending writes and has no cache. It keeps deciding one client's backlog, while another client's write waits for 15 s.

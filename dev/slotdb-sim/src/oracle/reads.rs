@@ -159,7 +159,7 @@ impl Oracle {
             };
             let scan =
                 |range: &KeyRange| Some(super::selection::select_rows(scan_whole_rows(range)?, selection.as_deref()));
-            // The size limit of an index's page counts the rows that it has read, before their selection.
+            // A page of an index can end once it has read the size limit in whole rows, and no earlier.
             let mut read_rows = index.as_ref().and_then(|_| scan_whole_rows(range)).unwrap_or_default();
             let unread_rows = remaining.as_ref().and_then(scan_whole_rows).unwrap_or_default();
             read_rows.retain(|row| unread_rows.iter().all(|unread| unread.key != row.key));
