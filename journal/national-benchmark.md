@@ -86,3 +86,16 @@ shared and lazy scans take 1.7 with the proxies.
 The release cannot store the preset's bytes, so the test of ten minutes was `--scale 0.55 --order-bytes 2000 --watch-count 200 --workers 48 --connections 480`.
 It answered all 52,400 writes/s, at holds of 104 / 747, with 42 GB of orders and 31.7 million entries. The bucket reached 71 GB, the machine's memory 91 GiB, and the disk grew by 20 GiB.
 Recovery and the check took 173 s; the checker took 40 s of them, and 6.8 GiB. The manual's 110 GiB for orders of 2.4 kB is scaled from this.
+
+## At the end of the round
+
+`docs/reference/performance.md` has the figures of `8725248e`. These did not go there:
+
+- **Thin LTO with one codegen unit,** alternating at scale 0.55 for 20 s: holds 57 / 99, 47 / 88 and 44 / 83, against 58 / 102, 55 / 97 and 56 / 98 without. The workers took 9.9-10.5 cores against 10.8-11.0.
+  The machine's cores waited 76 to 144 s for the host in each round of these runs. Runs of 6 to 8 s on a quiet host, a few commits earlier and without LTO, gave 39-44 / 59-72; which of the three differences matters is not known.
+- In one run without LTO, recovery and the check took 85 s instead of 13, and the process had not exited at its timeout of 110 s. It reported no violation. The cause is unknown.
+- A minute at scale 1 took 37 GiB in all, with 70% of its writes answered; 25 s at scale 0.55 took 14 GiB.
+- The workers take 18 µs for a write of `orders-2kb-300000` (5.4 cores) and 9 µs for one of `small-1000000` (8.8 cores). Their lag had p99 13 and 125 ms, so the generator is a part of the second case's latency.
+- `uncached-reads`, 12 s: 253 GETs/s for 5,000 reads/s, or 0.05 a read, at 0.8 / 25.
+- `links-12` had an emulator lag of 370 ms at p99, so the harness may be a part of its collapse.
+- Not run: ten minutes at scale 0.55, `replace-nodes`, and 100,000 watches at scale 1.
