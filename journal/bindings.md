@@ -202,7 +202,7 @@ What does reach it is doing the same work as Rust: `scan_page_json` returns a pa
 Python then takes 53 ms and Node.js 61, against Rust's 36 in the same run.
 
 With 400 workers on 32 cores and the earlier data path, hold p99 was 0.8 to 1.3 ms above Rust's in Python and 1.1 to 3.1 in Node.js, and 1 to 4 above with
-the workers on their own machines. Those runs were not repeated, and `docs/reference/interface-performance.md` now has only the 8-core runs, where the gap is 6 to 12.
+the workers on their own machines. Those runs were not repeated, and [the figures of 0.3.0](figures-of-0.3.md) now have only the 8-core runs, where the gap is 6 to 12.
 
 ## What the host executor gains by itself
 

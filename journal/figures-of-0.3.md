@@ -1,7 +1,7 @@
 # Figures of release 0.3.0
 
 These tables were not measured again for a later release. Times are in milliseconds. The methods are those of
-[interface performance](../docs/reference/interface-performance.md) and, from "Other layouts" on, of [several machines](../docs/reference/multi-machine.md).
+[`benchmarks/interfaces/run`](../docs/reference/benchmarks.md#other-benchmarks) and, from "Other layouts" on, of [several machines](../docs/reference/multi-machine.md).
 
 ## Features
 
@@ -141,3 +141,82 @@ These figures are from other series too. Runs of 8 s. What exceeds the capacity 
 | 700,000, for 4 s | 10 with 4 cores | 342 | 9,449 |
 
 In the third run at 400,000/s, and at 700,000/s, one follower fell behind and its clients left it.
+
+## Clients
+
+The figures are from 0.3.0, with Python 3.11 and Node.js 20. Everything shares one 8-core virtual machine (AMD EPYC), whose speed varies between runs.
+
+### Clients at peak load
+
+These are runs of `benchmarks/interfaces/run clients -- --workers 100 --rate 3750 --duration 6`: a quarter of the peak load on `brief`, through
+each client in turn. No run had a violation or a failed write.
+
+| Hold p50 / p99 (p99 of the delay of a request's start) | Rust | Python (asyncio) | Node.js |
+|---|--:|--:|--:|
+| Seed 1 | 47.3 / 64.7 (1.3) | 51.3 / 76.2 (8.3) | 51.4 / 74.6 (7.2) |
+| Seed 2 | 46.4 / 64.9 (1.1) | 49.4 / 73.4 (5.7) | 50.2 / 71.0 (6.4) |
+| Seed 3 | 47.8 / 66.6 (1.8) | 52.2 / 76.4 (10.1) | 53.1 / 76.5 (8.7) |
+
+Hold p99 is 9 to 12 above Rust's through Python, and 6 to 10 through Node.js. Here 100 interpreters share 8 cores with the nodes and the
+emulator, so they start their requests late, and that counts as latency. To give workers their own machines, run
+`slotdb bench worker --worker-command ...`, as [benchmarks](../docs/reference/benchmarks.md#an-existing-cluster) describes.
+
+### Large reads
+
+A scan of 50,000 rows takes about 10 times as long in Python and Node.js as in Rust, because they create every row's objects.
+That alone, with no database, takes over twice Rust's whole scan:
+
+| 50,000 rows, 16 MB | Median of 7 |
+|---|--:|
+| Node.js, `JSON.parse` | 155 |
+| Python, `json.loads` | 648 |
+| Python, `json.loads` without the cycle collector | 288 |
+| Python, `marshal.loads` without the cycle collector, which parses no text | 121 |
+
+Once Rust parses the rows too, both clients are within twice its time for that scan.
+
+## Predictions of `slotdb doctor`
+
+`benchmarks/check_doctor.py --duration 30` compares the predictions with the benchmark on the [emulator's profiles](../docs/reference/emulator.md#storage-profiles). These are one run each, with 12 workers on 8 cores:
+
+| Profile | Hold p50 / p99 in ms at 500 writes/s: predicted | Measured | At 15,000: predicted | Measured | Dollars of requests for a million writes at 15,000: predicted | Measured |
+|---|---|---|---|---|---|---|
+| `brief` | 66 / 95 | 65 / 95 | 40 / 52 | 41 / 54 | 0.34 | 0.33 |
+| `tail` | 66 / 97 | 65 / 96 | 41 / 53 | 41 / 54 | 0.34 | 0.33 |
+| `s3` | 41 / 76 | 39 / 76 | 27 / 35 | 27 / 36 | 0.34 | 0.33 |
+| `degraded` | 44 / 216 | 41 / 140 | 29 / 207 | 27 / 165 | 0.27 | 0.29 |
+| `express` | 19 / 31 | 20 / 31 | 9 / 12 | 10 / 14 | 0.34 | 0.33 |
+| `correlated` | 67 / 96 | 65 / 97 | 62 / 89 | 62 / 87 | 0.07 | 0.07 |
+| `slow` | 215 / 345 | 217 / 350 | 165 / 277 | 164 / 240 | 0.07 | 0.08 |
+| `gcs` | 66 / 96 | 64 / 95 | 43 / 59 | 42 / 65 | 0.17 | 0.31 |
+| `zonal` | 12 / 15 | 12 / 15 | 11 / 13 | 11 / 16 | 0.34 | 0.32 |
+| `zonal-tail` | 12 / 21 | 12 / 20 | 10 / 14 | 10 / 14 | 0.34 | 0.33 |
+| `none` | 12 / 22 | 12 / 22 | 2 / 3 | 2 / 5 | 0.34 | 0.33 |
+
+On `degraded`, p99 depends on how many slow episodes a run meets. On `gcs` the prediction assumes the interval that the doctor prints, and the benchmark ran with the default of an `s3://` URL.
+
+## Zonal buckets
+
+| 500 writes/s | Hold p50 / p99 | Dollars per million writes |
+|---|---|---|
+| Zonal | 13 / 17 ms | 1.89 |
+| Regional | 65 / 97 ms | 0.58 |
+
+| 2,000 strong reads/s, p50 / p99 | Beside 15,000 writes/s | Beside 10 writes/s |
+|---|---|---|
+| Zonal | 13 / 20 ms | 27 / 35 ms |
+| Regional | 28 / 53 ms | 22 / 51 ms |
+
+Without writes a strong read waits for the slowest of three GETs, and the emulator's zonal GET is no faster than its regional one. Each figure is one run on 8 cores of
+`slotdb bench onsale --workers 12 --duration 8 --storage-profile zonal` (or `brief`), with `--rate`, `--read-rate` and `--read-consistency strong`.
+
+```text
+slotdb bench onsale --storage-profile zonal --fault random --workers 12 --duration 380 --seed 3
+slotdb-audit run SLOTDB_BINARY --storage-profile zonal --duration-s 90 --backups 2 --embedded --seed 3
+```
+
+The on-sale ran at 15,000 writes/s on one machine with 8 cores, and started a fault about every 1.5 s.
+
+| On-sale faults | Violations | Refused writes, of 5.7 million | Slowest hold | Audit faults | Violations |
+|---|---|---|---|---|---|
+| 243 | 0 | 2,172 | 2.9 s | 63 | 0 |

@@ -54,7 +54,7 @@ JSON Lines gave only a column, and now quote the text; lines that end in CR alon
 
 ## Bulk rates under pacing
 
-Version 0.3.0 against the release before it, in alternating runs with the method of `docs/reference/interface-performance.md`. The times vary with the
+Version 0.3.0 against the release before it, in alternating runs with the method of [the figures of 0.3.0](figures-of-0.3.md). The times vary with the
 machine's cost of touching new memory.
 
 | | Runs | 0.3.0 | The release before |

@@ -21,7 +21,7 @@ that were written after the listing's snapshot. It finds them with the search of
 
 ## Figures
 
-`docs/reference/interface-performance.md` has the times. 10,000 rows take 160 to 190 ms through the CLI, where one key takes 73 to 97, in a table of 20,000 rows or of a million.
+[The figures of 0.3.0](figures-of-0.3.md) have the times. 10,000 rows take 160 to 190 ms through the CLI, where one key takes 73 to 97, in a table of 20,000 rows or of a million.
 
 Beside 15,000 writes/s on the same 8 cores, hold p99 was 58 and 63 ms alone, and 89 and 117 ms while batches of 10,000 were deleted. The run with 117 changed its leader once.
 That build still initialized a large hash index at once, which is the likely cause; after it did so in steps, four runs had 71 to 82 ms and no change of leader.

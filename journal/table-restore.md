@@ -27,4 +27,4 @@ A dropped table of 1.6 GB, all of it written after the last retained checkpoint,
 
 ## Figures
 
-`docs/reference/interface-performance.md` has the times. Beside 15,000 writes/s on the same 8 cores, hold p99 was 58 and 63 ms alone, 75 and 89 during a restore, and 75 and 82 during an import of the same 1.5 million rows.
+[The figures of 0.3.0](figures-of-0.3.md) have the times. Beside 15,000 writes/s on the same 8 cores, hold p99 was 58 and 63 ms alone, 75 and 89 during a restore, and 75 and 82 during an import of the same 1.5 million rows.
