@@ -24,4 +24,5 @@ pub mod stored;
 mod stored_value;
 pub mod time;
 pub mod wire;
+pub mod write_stage;
 pub mod writer_day;

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use slotdb_format::time::Instant;
 use slotdb_format::wire::SubmissionGroup;
+use slotdb_format::write_stage::WriteStage;
 
 use super::Follower;
 use super::election::Succession;
 use super::session::LeaderSession;
 use crate::election::timeouts::Timeouts;
 use crate::node::effects::Effects;
-use crate::node::io::PeerLink;
+use crate::node::io::{Output, PeerLink};
 use crate::replica::Replica;
 use crate::wire::requests::Member;
 use crate::wire::{Barrier, BarrierKeys, Heartbeat, PeerMessage};
@@ -221,6 +222,7 @@ impl Follower {
         self.answered_ping_sent_at = self.answered_ping_sent_at.max(heartbeat.ping_sent_at);
         timeouts.set_reported_delay(now, heartbeat.longest_delay, heartbeat.longest_delay_age);
         replica.has_heard_leader = true;
+        effects.push(Output::RecordStage(WriteStage::LeaderRoundTrip.create_sample(now - heartbeat.ping_sent_at)));
         timeouts.set_put_latency(heartbeat.put_latency);
         if let Some(cursor) = heartbeat.cursor {
             self.rounds.record_committed(cursor.head.position);

@@ -14,6 +14,7 @@ mod pending;
 mod pending_table;
 mod routing;
 pub(crate) mod segment_writer;
+mod stage_times;
 mod sweep;
 mod verdicts;
 pub(crate) mod write_runs;
@@ -29,6 +30,7 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::{
     ClientResponse, EncodedSubmission, FlowStatus, SizeClass, SubmissionGroup, WriteCharge, WriteLimit, v3,
 };
+use slotdb_format::write_stage::is_sampled;
 use slotdb_format::writer_day::WriterDay;
 use slotdb_txn::{IntentStatus, LoadedRecords, Snapshot};
 
@@ -37,6 +39,7 @@ use self::direct_writer::DirectWriter;
 use self::pending::{ForwardQueue, Lookup, Pending, Stage, ValuePlacement};
 use self::pending_table::PendingTable;
 use self::segment_writer::SegmentWriter;
+use self::stage_times::ForwardTimes;
 use self::sweep::Sweep;
 use self::verdicts::send_verdict;
 use super::inbox::InboxWriter;
@@ -74,7 +77,7 @@ pub(super) struct Ingress {
     health: LeaderHealth,
     forward_queue: ForwardQueue,
     is_forward_due: bool,
-    forwarded_at: Instant,
+    forward_times: ForwardTimes,
     /// That of the last step's [`Pacing`].
     pub poll_interval: Duration,
     fold_requests: VecDeque<PeerMessage>,
@@ -113,7 +116,7 @@ impl Ingress {
                 is_leader_unreachable: false,
             },
             is_forward_due: false,
-            forwarded_at: Instant(0),
+            forward_times: ForwardTimes::default(),
             poll_interval: Duration::ZERO,
             fold_requests: VecDeque::new(),
             inbox: InboxWriter::new(config.node_id),
@@ -285,6 +288,9 @@ impl Ingress {
             effects.counters.applied_intent_count += 1;
             let Some(pending) = self.pending.remove(&intent_id) else { continue };
             self.answered_usages.push(pending.accounted);
+            if is_sampled(position) {
+                self.forward_times.report_stages(now, &pending, effects);
+            }
             // Any other submission may be slow by its own cost, and so says nothing about how soon a fold would come.
             if pending.submission.is_insert() && pending.submission.get_size_class() == SizeClass::BASE {
                 self.direct_path.record_answer(pending.received_at);
@@ -407,9 +413,9 @@ impl Ingress {
         self.abort_list.run_due_work(now, effects);
         self.run_segment_writer(now, view.follower_count + 1, replica, effects);
         self.is_forward_due = !self.forward_queue.submissions.is_empty()
-            && effects.poll_deadline(now, self.forwarded_at + pacing.forward_interval);
+            && effects.poll_deadline(now, self.forward_times.get_latest() + pacing.forward_interval);
         if self.is_forward_due {
-            self.forwarded_at = now;
+            self.forward_times.record_forward(now);
         }
         self.report_write_durations(effects);
     }

@@ -24,6 +24,7 @@ use slotdb_format::log::LogCursor;
 use slotdb_format::store::{PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::lease::{IDLE_RENEWAL_INTERVAL, Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::{Instant, Now, Timestamp};
+use slotdb_format::write_stage::WriteStage;
 use slotdb_log::{EpochEvent, EpochTag, HedgeDelays, LogError, LogWriter, MAX_LINK_DELAY, WriterEvent, ZonalStatus};
 use slotdb_txn::scheduler::Report;
 
@@ -338,6 +339,7 @@ impl Leader {
             Report::Batch { number, closed_at, time, entries } => {
                 self.scheduler.record_batch(number, ClosedBatch { closed_at, time, entries });
                 while let Some(batch) = self.scheduler.poll_batch() {
+                    effects.push(Output::RecordStage(WriteStage::SlotStart.create_sample(now - batch.closed_at)));
                     self.start_slot(now, batch);
                 }
             }

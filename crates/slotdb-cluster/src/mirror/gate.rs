@@ -96,6 +96,7 @@ pub(crate) fn reveals_state(output: &Output) -> bool {
         | Output::ReadHistory { .. }
         | Output::UpdateWatches(_) => true,
         Output::RecordWriteDurations(_)
+        | Output::RecordStage(_)
         | Output::DisconnectClient(_)
         | Output::Connect { .. }
         | Output::Send { .. }

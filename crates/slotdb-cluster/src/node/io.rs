@@ -7,6 +7,7 @@ use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::store::{StoreRequest, StoreResponse};
 use slotdb_format::time::StoreClockSample;
 use slotdb_format::wire::{ClientRequest, ClientResponse};
+use slotdb_format::write_stage::StageSample;
 use slotdb_log::LogError;
 use slotdb_lsm::LoadError;
 use slotdb_txn::scheduler::{Command, Report, Scheduler};
@@ -106,6 +107,7 @@ pub enum Output {
     },
     /// For the metrics: the time from the arrival of each recently acknowledged write until its acknowledgement.
     RecordWriteDurations(Vec<Duration>),
+    RecordStage(StageSample),
     /// Closes a client's connection; unsent responses may be lost. No [`Input::ClientClosed`] is needed.
     DisconnectClient(ConnectionId),
     /// Messages may be sent on the link at once; the driver queues them until it is open.

@@ -4,12 +4,13 @@
 //! thread of the connections, and those keep their order. A read sends its own response.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use slotdb_cluster::CommittedRun;
 use slotdb_format::ids::ConnectionId;
 use slotdb_format::wire::ClientResponse;
+use slotdb_format::write_stage::WriteStage;
 use tokio::sync::mpsc;
 
 use crate::context::Context;
@@ -26,7 +27,7 @@ type ResponseBatch = Vec<(ConnectionId, Responses)>;
 /// The channels have no capacity of their own: a response answers an admitted request, and the
 /// tasks share their runtime with the connections that would admit more.
 pub struct ResponseBatcher {
-    shards: Vec<(ResponseBatch, mpsc::UnboundedSender<ResponseBatch>)>,
+    shards: Vec<(ResponseBatch, mpsc::UnboundedSender<(Instant, ResponseBatch)>)>,
     context: Arc<Context>,
 }
 
@@ -64,17 +65,17 @@ impl ResponseBatcher {
     pub fn flush(&mut self) {
         for (batch, sender) in self.shards.iter_mut().filter(|(batch, _)| !batch.is_empty()) {
             let capacity = batch.len();
-            let _ = sender.send(std::mem::replace(batch, Vec::with_capacity(capacity)));
+            let _ = sender.send((Instant::now(), std::mem::replace(batch, Vec::with_capacity(capacity))));
         }
     }
 }
 
-async fn write_batches(context: Arc<Context>, mut receiver: mpsc::UnboundedReceiver<ResponseBatch>) {
+async fn write_batches(context: Arc<Context>, mut receiver: mpsc::UnboundedReceiver<(Instant, ResponseBatch)>) {
     let mut batches = Vec::new();
     let mut order = Vec::new();
     while receiver.recv_many(&mut batches, usize::MAX).await > 0 {
         // Sorting the indexes groups each connection's responses, in their order, without moving them.
-        for (batch_index, batch) in batches.iter().enumerate() {
+        for (batch_index, (_, batch)) in batches.iter().enumerate() {
             order.extend(
                 batch.iter().enumerate().map(|(index, (connection_id, _))| (*connection_id, batch_index, index)),
             );
@@ -84,7 +85,7 @@ async fn write_batches(context: Arc<Context>, mut receiver: mpsc::UnboundedRecei
             let Some(output) = context.clients.find_output(group[0].0) else { continue };
             let mut output = output.lock();
             for &(_, batch_index, index) in group {
-                match &mut batches[batch_index][index].1 {
+                match &mut batches[batch_index].1[index].1 {
                     Responses::Committed(run) => {
                         run.iter_responses().for_each(|response| output.queue_response(&response))
                     }
@@ -99,6 +100,7 @@ async fn write_batches(context: Arc<Context>, mut receiver: mpsc::UnboundedRecei
             // Once Tokio's cooperative budget is spent, a flush wakes the connection's task instead of writing.
             output.flush();
         }
+        context.statistics.stages.record_sample(WriteStage::OutputQueue.create_sample(batches[0].0.elapsed()));
         order.clear();
         batches.clear();
     }

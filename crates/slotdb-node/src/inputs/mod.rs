@@ -51,6 +51,8 @@ pub struct EventQueues {
     pub completions: VecDeque<SizedEvent>,
     pub peers: VecDeque<SizedEvent>,
     pub clients: VecDeque<SizedEvent>,
+    /// When the first of `clients` was queued.
+    pub clients_queued_at: Option<Instant>,
 }
 
 impl EventQueues {
@@ -98,6 +100,7 @@ impl InputQueue {
         if state.is_closed {
             return;
         }
+        state.queues.clients_queued_at.get_or_insert_with(Instant::now);
         let mut needs_wake = state.poll_at.is_none();
         state.queues.clients.extend(events.inspect(|(event, _)| needs_wake |= !is_submission(event)));
         drop(state);
@@ -122,6 +125,9 @@ impl InputQueue {
             }
             _ => state.poll_at.filter(|poll_at| *poll_at > now),
         };
+        if taken.clients.is_empty() {
+            taken.clients_queued_at = state.queues.clients_queued_at.take();
+        }
         for (source, target) in [
             (&mut state.queues.completions, &mut taken.completions),
             (&mut state.queues.peers, &mut taken.peers),

@@ -16,6 +16,7 @@ use std::time::Duration;
 use slotdb_cluster::{Input, Node};
 use slotdb_format::time::{Instant, Now, StoreClockSample};
 use slotdb_format::wire::NodeRole;
+use slotdb_format::write_stage::WriteStage;
 
 use crate::checkpoints::Checkpoints;
 use crate::clock::{Clock, convert_deadline};
@@ -65,6 +66,9 @@ impl Reactor {
             if queues.clients.len() > CLOCK_INTERVAL_EVENTS {
                 // Verdicts leave before a long run of new requests is evaluated.
                 self.outputs.dispatch_outputs(&mut self.node);
+            }
+            if let Some(queued_at) = queues.clients_queued_at.take() {
+                self.context.statistics.stages.record_sample(WriteStage::InputQueue.create_sample(queued_at.elapsed()));
             }
             self.handle_queue(&mut queues.clients);
             deadline = self.advance_node();

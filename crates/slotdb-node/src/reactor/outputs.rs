@@ -68,6 +68,7 @@ impl Outputs {
                 Output::Respond { connection_id, response } => self.responses.push(connection_id, response),
                 Output::RespondCommitted { connection_id, run } => self.responses.push_run(connection_id, run),
                 Output::RecordWriteDurations(durations) => self.responses.record_durations(&durations),
+                Output::RecordStage(sample) => self.context.statistics.stages.record_sample(sample),
                 Output::DisconnectClient(connection_id) => self.context.clients.remove_client(connection_id),
                 Output::Connect { link, address } => {
                     self.add_link(link, connections::connect_peer(&self.context, link, address));

@@ -63,7 +63,14 @@ impl Channels {
                 self.dispatch_output(output, &workers);
             }
             let now = std::time::Instant::now();
-            scheduler.get_pipeline_status().into_iter().for_each(|status| meter.record_step(now, status, counters));
+            if let Some(status) = scheduler.get_pipeline_status() {
+                meter.record_step(
+                    slotdb_store::read_monotonic_clock(),
+                    status,
+                    scheduler.drain_sampled_entries(),
+                    counters,
+                );
+            }
             counters.record_writer_costs(scheduler.drain_writer_costs());
             counters.sequencer_busy.add_duration(now - busy_since);
             let timeout = deadline.saturating_duration_since(now);
@@ -92,7 +99,7 @@ impl Channels {
                     let completion = load.execute().await;
                     channels.send_input(SchedulerInput::Completion(completion));
                     if !is_background {
-                        channels.context.statistics.stages.load.add_duration(started_at.elapsed());
+                        channels.context.statistics.stages.record_load(started_at.elapsed());
                     }
                 })
             }

@@ -52,10 +52,10 @@ impl<T: AddAssign + Default> LabelTotals<T> {
 pub fn create_metrics(
     report: &NodeStatistics,
     totals: &ActivityTotals,
-    store_durations: &HistogramVec,
+    histograms: [&HistogramVec; 2],
 ) -> prometheus::Result<Vec<MetricFamily>> {
     let metrics = MetricSet(Registry::new_custom(Some("slotdb".to_owned()), None)?);
-    metrics.0.register(Box::new(store_durations.clone()))?;
+    histograms.into_iter().try_for_each(|histogram| metrics.0.register(Box::new(histogram.clone())))?;
     let NodeStatistics { stages, recent, .. } = report;
     for (name, help, value) in [
         ("sequenced_entries_total", "Entries committed while this node led", stages.entry_count as f64),

@@ -111,7 +111,7 @@ impl Statistics {
 
     /// `report` is that for a caller that may read every table.
     pub fn create_metrics(&self, report: &NodeStatistics) -> prometheus::Result<Vec<MetricFamily>> {
-        create_metrics(report, &self.totals.lock(), &self.store_requests.durations)
+        create_metrics(report, &self.totals.lock(), [&self.store_requests.durations, &self.stages.histograms.0])
     }
 
     /// Closes one window after another, and measures the tables of each new checkpoint.

@@ -32,7 +32,7 @@ pub use self::io::{
 };
 pub use self::limits::SchedulerLimits;
 use self::queues::Queues;
-pub use self::usage::PipelineStatus;
+pub use self::usage::{PipelineStatus, SampledEntry};
 use crate::Sequencer;
 pub use crate::sequencer::LeaderClock;
 
@@ -88,6 +88,11 @@ impl Scheduler {
     /// The writer and the measured cost of each submission above the base class since the last call.
     pub fn drain_writer_costs(&mut self) -> impl ExactSizeIterator<Item = (WriterId, usize)> {
         self.queues.writer_costs.0.drain(..)
+    }
+
+    /// The sampled entries that were appended since the last call, in log order.
+    pub fn drain_sampled_entries(&mut self) -> impl Iterator<Item = SampledEntry> {
+        self.queues.sampled_entries.0.drain(..)
     }
 
     /// Returns the counts since the last call.

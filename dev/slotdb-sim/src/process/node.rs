@@ -541,7 +541,7 @@ impl Process {
             Output::RespondCommitted { connection_id, run } => {
                 run.iter_responses().try_for_each(|response| self.send_response(connection_id, response, context))?
             }
-            Output::RecordWriteDurations(_) => {}
+            Output::RecordWriteDurations(_) | Output::RecordStage(_) => {}
             Output::Connect { link, address } => {
                 let destination = address.parse().expect("an address is a node index");
                 let socket_id = context.environment.open_connection(Host::Node(node_index), destination);

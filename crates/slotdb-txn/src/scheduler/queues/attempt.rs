@@ -171,6 +171,11 @@ impl Queues {
         queued.write_cost = queued.write_cost.max(budget.refused_bytes);
         match result {
             Ok(()) => {
+                if log_cost > 0 {
+                    self.sampled_entries.record_entry(sequencer.get_last_position(), || {
+                        (queued.received_at, matches!(queued.submission.intent.operation, Operation::Insert(_)))
+                    });
+                }
                 // A copy with a newer segment may have been merged into one that has waited until its own expired.
                 if queued.separated.as_ref().is_some_and(|separated| !sequencer.may_reference(separated, time)) {
                     self.backlog.request_resend(&queued);

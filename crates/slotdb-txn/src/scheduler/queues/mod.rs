@@ -23,7 +23,7 @@ use super::log_share::LogShare;
 use super::preparation::{Arrival, Item, Source};
 use super::progress::ProgressTracker;
 use super::queued::QueuedSubmission;
-use super::usage::WriterCosts;
+use super::usage::{SampledEntries, WriterCosts};
 use crate::Sequencer;
 use crate::sequencer::{JsonMemo, LeaderClock};
 
@@ -63,6 +63,7 @@ pub(super) struct Queues {
     pub clock: CostClock,
     pub counters: SchedulerCounters,
     pub writer_costs: WriterCosts,
+    pub sampled_entries: SampledEntries,
     pub outputs: VecDeque<SchedulerOutput>,
 }
 
@@ -92,6 +93,7 @@ impl Queues {
             clock: CostClock::new(|| Duration::ZERO),
             counters: SchedulerCounters::default(),
             writer_costs: WriterCosts::default(),
+            sampled_entries: SampledEntries::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -322,6 +324,10 @@ impl Queues {
             let evaluated_count = u64::from(group.entries.is_evaluated(entry_index));
             if sequencer.append_prepared(&group.entries, entry_index, time) {
                 self.counters.valid_entry_count += evaluated_count;
+                self.sampled_entries.record_entry(sequencer.get_last_position(), || {
+                    let (submission, _, received_at) = &group.submissions[item_index];
+                    (*received_at, submission.is_insert() || submission.borrow_separated_insert().is_some())
+                });
                 self.progress.record_arrival(byte_count, None);
                 let effect_count = sequencer.get_open_effect_count() - effect_count;
                 return sequencer.get_open_bytes() - open_bytes + (effect_count + 1) * EFFECT_COST;
