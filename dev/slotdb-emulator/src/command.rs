@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use hyper::http::uri::Authority;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{DistantBucket, Emulator, EmulatorConfig, EmulatorError, StorageProfile};
@@ -29,6 +30,9 @@ pub struct EmulatorArgs {
     /// Serve this access key id without latency, and outside the request limits.
     #[arg(long, value_name = "ACCESS_KEY_ID")]
     pub unlimited_client: Option<String>,
+    /// Store nothing, and present these emulators as one store. Give every router the same list.
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with_all = ["storage_profile", "data_directory", "seed", "round_trip_ms", "unlimited_client"])]
+    pub shards: Vec<Authority>,
 }
 
 fn parse_distant_bucket(text: &str) -> Result<DistantBucket, String> {
@@ -51,6 +55,7 @@ pub async fn run_emulator(args: EmulatorArgs) -> Result<(), EmulatorError> {
         seed: args.seed,
         distant_buckets: args.round_trip_ms,
         unlimited_client: args.unlimited_client,
+        shards: args.shards,
     })?;
     println!("listening on {}", emulator.get_endpoint());
     tokio::select! {

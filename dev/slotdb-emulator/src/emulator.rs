@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
+use hyper::http::uri::Authority;
 use object_store::aws::AmazonS3Builder;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -30,6 +31,8 @@ pub struct EmulatorConfig {
     pub distant_buckets: Vec<DistantBucket>,
     /// The access key id whose requests have no latency and no request limit.
     pub unlimited_client: Option<String>,
+    /// If there are any, each request is forwarded to these emulators, and the other settings of the store are unused.
+    pub shards: Vec<Authority>,
 }
 
 impl Default for EmulatorConfig {
@@ -41,6 +44,7 @@ impl Default for EmulatorConfig {
             seed: 0,
             distant_buckets: Vec::new(),
             unlimited_client: None,
+            shards: Vec::new(),
         }
     }
 }

@@ -5,7 +5,7 @@
 //! bucket exists implicitly, and signatures are not verified.
 //!
 //! Layers: `server` accepts connections, `pipeline` applies the `model` (latency and faults) to
-//! each request, `s3` implements the protocol, and `storage` holds the objects.
+//! each request, `s3` implements the protocol, and `storage` holds the objects. With shards, `router` replaces the last three.
 
 mod command;
 mod control;
@@ -13,6 +13,7 @@ mod emulator;
 mod error;
 mod model;
 mod pipeline;
+mod router;
 mod s3;
 mod server;
 mod storage;

@@ -16,6 +16,7 @@ use crate::model::fault::{FaultPlan, FaultTable};
 use crate::model::profile::LatencyModel;
 use crate::model::rate_limits::Throttle;
 use crate::model::timer::Timer;
+use crate::router::Router;
 use crate::s3::error::S3Error;
 use crate::s3::operations::execute_request;
 use crate::s3::request::S3Request;
@@ -33,6 +34,7 @@ pub struct Pipeline {
     pub latency: LatencyModel,
     pub faults: FaultTable,
     pub counters: CounterTable,
+    pub router: Option<Router>,
     timer: Timer,
     request_permits: Semaphore,
 }
@@ -52,6 +54,7 @@ impl Pipeline {
                 .with_unlimited_client(config.unlimited_client.clone()),
             faults: FaultTable::new(config.seed),
             counters: CounterTable::default(),
+            router: Router::new(config.shards.clone()),
             timer: Timer::start().map_err(EmulatorError::Runtime)?,
             request_permits: Semaphore::new(MAX_REQUESTS_IN_FLIGHT),
         })

@@ -60,6 +60,9 @@ async fn serve_connection(stream: TcpStream, listen_ip: IpAddr, pipeline: Arc<Pi
         tokio::spawn(async move {
             if let Err(reason) = check_request_origin(request.headers(), listen_ip) {
                 let _ = reply_sender.send(S3Error::new(StatusCode::FORBIDDEN, "AccessDenied", reason).into());
+            } else if let Some(router) = &pipeline.router {
+                // The control path is no bucket, so it is refused: each shard has its own faults and counters.
+                let _ = reply_sender.send(router.forward_request(request).await.unwrap_or_else(Into::into));
             } else if is_control {
                 let _ = reply_sender.send(control::handle_request(&pipeline, request).await);
             } else {

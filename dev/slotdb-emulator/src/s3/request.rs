@@ -154,7 +154,7 @@ impl S3Request {
 
 /// Copies the body once, into a buffer of its exact size. Retaining hyper's frames instead would
 /// pin a connection buffer for the lifetime of each stored object.
-async fn read_body(mut body: Incoming) -> Result<Bytes, S3Error> {
+pub async fn read_body(mut body: Incoming) -> Result<Bytes, S3Error> {
     let check_size = |size_bytes: usize| match size_bytes {
         ..=MAX_BODY_BYTES => Ok(size_bytes),
         _ => Err(S3Error::create_bad_request(

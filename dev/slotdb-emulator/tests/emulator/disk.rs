@@ -83,6 +83,7 @@ async fn sigkill_keeps_every_acknowledged_put() {
 async fn run_child_emulator() {
     if let Some(directory) = std::env::var_os(CHILD_DIRECTORY_VARIABLE) {
         let args = EmulatorArgs {
+            shards: Vec::new(),
             round_trip_ms: Vec::new(),
             unlimited_client: None,
             listen: EmulatorConfig::default().listen_address,

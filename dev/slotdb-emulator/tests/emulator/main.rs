@@ -6,6 +6,7 @@ mod disk;
 mod faults;
 mod latency;
 mod protocol;
+mod shards;
 
 use std::time::Duration;
 
