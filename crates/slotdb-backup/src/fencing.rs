@@ -1,7 +1,5 @@
 //! Runs the steps of a takeover in a process that is no node.
 
-use std::time::Duration;
-
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use slotdb_checkpoint::{CheckpointBucket, StorageError};
@@ -12,8 +10,6 @@ use slotdb_log::{Candidacy, Epoch, EpochEvent, HedgeDelays, LogTail, SlotPolicy,
 
 use slotdb_store::ObjectClient;
 use slotdb_store::RETRY_TIMEOUT;
-
-const MAX_SLEEP: Duration = Duration::from_secs(1);
 
 /// Takes over with an epoch that has no zonal buckets and writes nothing. Its claim carries the zonal commits of its
 /// predecessor. Returns `false` if another process took over first, or if the floor has passed `tail`.
@@ -43,7 +39,7 @@ pub(crate) async fn claim_regional_epoch(client: &ObjectClient, tail: &mut LogTa
                 None => break,
             }
         }
-        let retry_delay = (epoch.get_deadline() - get_now()).min(MAX_SLEEP);
+        let retry_delay = (epoch.get_deadline() - get_now()).min(RETRY_TIMEOUT.saturating_sub(answered_at.elapsed()));
         tokio::select! {
             biased;
             Some((tag, response)) = requests.next() => {
@@ -78,7 +74,7 @@ pub(crate) async fn fence_log(client: &ObjectClient, tail: &mut LogTail) -> Resu
         while let Some((tag, request)) = takeover.poll_request(get_now(), tail, HedgeDelays::default()) {
             requests.push(async move { (tag, execute_request(client, request).await) });
         }
-        let retry_delay = (takeover.get_deadline() - get_now()).min(MAX_SLEEP);
+        let retry_delay = (takeover.get_deadline() - get_now()).min(RETRY_TIMEOUT);
         tokio::select! {
             biased;
             Some((tag, response)) = requests.next() => match takeover.handle_response(get_now(), tail, tag, response?)? {

@@ -4,7 +4,6 @@
 //! from committing, and makes every later candidate read the seal. See `journal/database-identity.md`.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::TryStreamExt;
 use slotdb_checkpoint::{CheckpointBucket, CheckpointRecord, StorageError, read_floor, read_newest, require_floor};
@@ -14,7 +13,7 @@ use slotdb_format::log::{DatabaseSeal, LogCursor, Slot};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::abort_list::create_closing_request;
 use slotdb_history::{UncopiedBatches, apply_catalog_effects, read_complete_below};
-use slotdb_log::LogTail;
+use slotdb_log::{LogTail, SEAL_FENCE_INTERVAL};
 use slotdb_txn::Catalog;
 
 use crate::fallback::find_readable_checkpoint;
@@ -24,8 +23,6 @@ use slotdb_store::{LogScanner, ObjectClient};
 
 /// A seal must fit in a handshake message.
 const MAX_SUCCESSOR_BYTES: usize = 2048;
-/// While the sealer reads a long log, it writes a fence this often. Nodes wait several times as long for the next.
-const FENCE_INTERVAL: Duration = Duration::from_secs(2);
 /// How often the sealer lets nodes take the log back. Those of earlier releases do not wait for it.
 const MAX_ATTEMPTS: usize = 20;
 
@@ -122,7 +119,7 @@ async fn stop_leader(client: &ObjectClient) -> Result<(), StorageError> {
     };
     let mut last_fence: Option<SlotNumber> = None;
     loop {
-        tokio::time::sleep(FENCE_INTERVAL).await;
+        tokio::time::sleep(SEAL_FENCE_INTERVAL).await;
         let (resume_slot, complete_below) = futures::try_join!(read_resume_slot(), read_complete_below(client))?;
         let landed_below = resume_slot.max(complete_below);
         if last_fence.is_some_and(|last| last < landed_below) {

@@ -1,7 +1,5 @@
 //! Everything that enters and leaves a [`super::Client`].
 
-use std::time::Duration;
-
 use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId};
 use slotdb_format::limits::MAX_UNFOLDED_BYTES;
 use slotdb_format::model::{Consistency, Insert, Operation, Query, ReadResponse, Route, Verdict};
@@ -144,6 +142,3 @@ pub enum CloseReason {
     /// The token, certificate, protocol version or database is wrong, or the database is sealed; this node will deny a retry too.
     Denied(RefusalReason),
 }
-
-/// How long a request may take unless the caller sets a timeout.
-pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);

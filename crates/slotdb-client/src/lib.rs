@@ -42,10 +42,7 @@ use coalescing::Coalescer;
 use discovery::Discovery;
 pub use error::{ClientError, RefusalReason, UnavailabilityCode};
 use intent_ids::IntentIds;
-pub use io::{
-    Acknowledgement, ClientConfig, ClientLimits, ClientOutput, CloseReason, DEFAULT_TIMEOUT, Reply, Request,
-    StartedRequest,
-};
+pub use io::{Acknowledgement, ClientConfig, ClientLimits, ClientOutput, CloseReason, Reply, Request, StartedRequest};
 use link::Link;
 use log_only_ids::LogOnlyIds;
 #[doc(hidden)]
@@ -55,7 +52,7 @@ use placement::Relocation;
 pub use sequential_map::SequentialMap;
 use slotdb_format::codec::get_encoded_size;
 use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, Sequence};
-use slotdb_format::limits::{MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS};
+use slotdb_format::limits::{DEFAULT_TIMEOUT, MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS};
 use slotdb_format::model::{
     Consistency, Intent, InvalidInput, Operation, Query, ReadRequest, ReadTimeouts, Route, Submission, Transaction,
 };

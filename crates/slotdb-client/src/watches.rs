@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{ConnectionId, Position, RequestId};
-use slotdb_format::limits::MAX_WATCH_WAIT;
+use slotdb_format::limits::{DEFAULT_TIMEOUT, MAX_WATCH_WAIT};
 use slotdb_format::model::{Consistency, Name, Query, QueryResult, ReadResponse};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError};
 
-use super::{Client, ClientOutput, DEFAULT_TIMEOUT, ReadLease, Reply, Request};
+use super::{Client, ClientOutput, ReadLease, Reply, Request};
 
 /// A view's lease lasts up to 300 ms, and is renewed this many times in each `MAX_WATCH_WAIT`.
 const LEASE_RENEWAL_COUNT: u32 = 10;

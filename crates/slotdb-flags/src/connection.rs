@@ -6,8 +6,8 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
+use slotdb::limits::DEFAULT_TIMEOUT;
 use slotdb::{ConnectOptions, Database, DatabaseId};
-use slotdb_client::DEFAULT_TIMEOUT;
 use slotdb_net::parse_tokens;
 
 /// The port of `slotdb serve`, and of the first node of `slotdb dev`.

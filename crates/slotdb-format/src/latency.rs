@@ -6,14 +6,14 @@
 
 use std::time::Duration;
 
+use crate::time::TIMER_RESOLUTION;
+
 /// The estimates cover this many samples.
 const SAMPLE_CAPACITY: usize = 32;
 /// One in this many samples may exceed the high estimate. Fewer samples than this do not show the spread.
 const TAIL_DIVISOR: usize = 10;
 /// This many outliers among a full set of samples move no estimate.
 pub const MAX_OUTLIER_COUNT: usize = SAMPLE_CAPACITY / TAIL_DIVISOR;
-/// The resolution of the timers that wait for an estimate. Shorter samples are rounded up to it.
-const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// A busy host can leave a thread unscheduled for this long, and a second request would wait as well.
 pub const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
 /// The typical latency of a slow regional store.

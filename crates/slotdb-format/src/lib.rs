@@ -16,6 +16,7 @@ pub mod limits;
 pub mod log;
 pub mod model;
 pub mod planted_bugs;
+pub mod retry;
 pub mod section;
 pub mod segment;
 pub mod store;

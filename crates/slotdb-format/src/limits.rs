@@ -50,6 +50,12 @@ pub const MAX_SPLIT_PARTS: usize = 256;
 pub const MAX_WATCH_RANGES: usize = 64;
 /// A read of changes returns empty after this long, and a client asks for the progress of its open watches this often.
 pub const MAX_WATCH_WAIT: Duration = Duration::from_secs(1);
+/// How long a request may take unless the caller sets a timeout.
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node closes a connection whose handshake takes longer.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A working leader folds every inbox object within this time.
+pub const MAX_FOLD_AGE: Duration = Duration::from_secs(1);
 /// One message on a connection.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// The rows that one get returns.

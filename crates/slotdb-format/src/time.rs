@@ -7,6 +7,13 @@ use serde::{Deserialize, Serialize};
 
 /// The resolution of a `Date` header and of an object's modification time.
 pub const STORE_RESOLUTION: Duration = Duration::from_secs(1);
+/// Some stores accept one write or delete of a key in this time, and answer others with status 429.
+pub const KEY_WRITE_INTERVAL: Duration = Duration::from_secs(1);
+/// The resolution of the runtime's timers.
+pub const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+/// A driver clamps its timer to this, so that [`Instant::NEVER`] does not overflow its clock.
+pub const MAX_TIMER_DURATION: Duration = Duration::from_secs(3600);
+pub const DAY: Duration = Duration::from_secs(86_400);
 /// Clocks that differ by at most this much agree.
 pub const MAX_CLOCK_SKEW_MS: i64 = 2000;
 /// A monotonic clock is wrong by less than 1 ms in this many. Linux limits the adjustment of its rate to 10%.

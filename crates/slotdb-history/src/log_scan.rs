@@ -22,9 +22,9 @@ type Response = (ReaderTag, ObjectName, Result<StoreResponse, StorageError>);
 /// A leader copies zonal commits to the regional log ten times a second, and a successor takes over within a second.
 /// A scan fails if it finds no new batch and no zonal slot for this long, or gets answers from too few zonal buckets.
 const ZONAL_TIMEOUT: Duration = Duration::from_secs(5);
-/// The most that one pass over the regional log counts towards [`ZONAL_TIMEOUT`]. A zonal scan needs the regional bucket to
+/// [`ZONAL_TIMEOUT`] spans at least this many passes over the regional log. A zonal scan needs the regional bucket to
 /// find the zonal ones and to verify its result, so a regional outage shows nothing about them or about the leader.
-const MAX_COUNTED_PASS_DURATION: Duration = Duration::from_secs(1);
+const MIN_PASS_COUNT: u32 = 5;
 
 /// One step of [`read_slot_step`] ends at either limit, so that it delays its checkpoint by about a second.
 const MAX_STEP_BATCHES: usize = 4096;
@@ -102,7 +102,7 @@ impl ZonalTimer {
     }
 
     fn record_pass(&mut self, now: Instant) {
-        self.elapsed += (now - self.updated_at).min(MAX_COUNTED_PASS_DURATION);
+        self.elapsed += (now - self.updated_at).min(ZONAL_TIMEOUT / MIN_PASS_COUNT);
         self.updated_at = now;
     }
 }

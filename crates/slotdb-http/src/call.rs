@@ -22,6 +22,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotdb::json::{ObjectWriter, append_object};
 use slotdb::{Consistency, Database, Position, Timestamp};
+use slotdb_format::limits::DEFAULT_TIMEOUT;
 use slotdb_node::security::Grant;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
@@ -42,8 +43,6 @@ pub const IF_NONE_MATCH: &str = "If-None-Match";
 pub const LAST_EVENT_ID: &str = "Last-Event-ID";
 /// A body that takes longer than this fraction of the stall timeout to arrive returns its permits to the other requests.
 const SLOW_BODY_DIVISOR: u32 = 256;
-/// The client's default.
-const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 /// A write occupies the node's client until its timeout, even if its caller has gone.
 const MAX_TIMEOUT_MS: u64 = 3_600_000;
 /// What an undecided write holds besides its body.
@@ -160,7 +159,7 @@ impl Call {
     }
 
     fn parse_timeout(&self) -> Result<Duration, ApiError> {
-        let timeout_ms = self.parse_parameter("timeout_ms")?.unwrap_or(DEFAULT_TIMEOUT_MS);
+        let Some(timeout_ms) = self.parse_parameter("timeout_ms")? else { return Ok(DEFAULT_TIMEOUT) };
         if !(1..=MAX_TIMEOUT_MS).contains(&timeout_ms) {
             let message = format!("timeout_ms is {timeout_ms}, but must be from 1 to {MAX_TIMEOUT_MS}");
             return Err(ApiError::for_invalid_input(message));

@@ -19,6 +19,8 @@ use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use slotdb_format::limits::HANDSHAKE_TIMEOUT;
+use slotdb_net::accept_socket;
 use slotdb_node::{DescriptorBudget, NodeError, NodeHandle, bind_listener, check_listen_address};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -37,8 +39,6 @@ use crate::metrics::Metrics;
 use crate::request_log::{LoggedRequest, RequestLog};
 use crate::socket::EagerWriteStream;
 
-const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long requests in progress may delay a shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the request line and the headers.
@@ -138,14 +138,8 @@ async fn accept_connections(context: Arc<Context>, listener: TcpListener, max_co
     let mut overflow_tasks: VecDeque<JoinHandle<()>> = VecDeque::new();
     let connections = Arc::new(Semaphore::new(max_connections));
     loop {
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => stream,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept an HTTP connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
-        };
+        let (stream, _) =
+            accept_socket(&listener, |error| tracing::warn!(%error, "cannot accept an HTTP connection")).await;
         let permit = connections.clone().try_acquire_owned().map_err(|_| format!("{max_connections} HTTP connections"));
         let permits =
             permit.and_then(|permit| Ok((permit, descriptors.try_admit_http().map_err(|error| error.to_string())?)));
@@ -201,7 +195,7 @@ async fn serve_socket(context: &Context, router: Router, admission: Admission, s
         return serve_stream(context, router, caller, stream).await;
     };
     // Anyone who reaches the port can cause these failures, so they must not fill the log by default.
-    match tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, Box::pin(security.get_server_tls().accept(stream))).await {
+    match tokio::time::timeout(HANDSHAKE_TIMEOUT, Box::pin(security.get_server_tls().accept(stream))).await {
         Ok(Ok(stream)) => serve_stream(context, router, caller, stream).await,
         Ok(Err(error)) => tracing::debug!(%error, "an HTTPS handshake failed"),
         Err(_) => tracing::debug!("an HTTPS handshake timed out"),

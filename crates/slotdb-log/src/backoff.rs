@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use slotdb_format::retry::get_retry_delay;
 use slotdb_format::time::Instant;
 
-const FIRST_DELAY: Duration = Duration::from_millis(5);
 const MAX_DELAY: Duration = Duration::from_millis(500);
 /// An unanswered request is sent again after a delay that doubles up to this many times.
 const MAX_HEDGE_DOUBLINGS: u32 = 4;
@@ -40,12 +40,12 @@ impl Backoff {
 
     /// Records an attempt that was answered and needs another request to follow, so that it lengthens no later delay.
     pub(crate) fn record_answer(&mut self, now: Instant) {
-        (self.due_at, self.attempt_count) = (now + FIRST_DELAY, self.attempt_count.saturating_sub(1));
+        (self.due_at, self.attempt_count) = (now + get_retry_delay(0), self.attempt_count.saturating_sub(1));
         self.unanswered_since = None;
     }
 
     pub fn record_failure(&mut self, now: Instant) {
-        let delay = FIRST_DELAY * (1 << self.attempt_count.saturating_sub(1).min(10));
+        let delay = get_retry_delay(self.attempt_count.saturating_sub(1));
         self.due_at = now + delay.min(MAX_DELAY);
         self.unanswered_since = None;
     }

@@ -28,7 +28,7 @@ pub use policy::{MAX_LINK_DELAY, SlotPolicy};
 pub use reader::{LogReader, ReaderEvent, ReaderTag};
 pub use slot_stream::{StreamTag, store_model};
 pub use tail::LogTail;
-pub use takeover::{Takeover, TakeoverEvent, TakeoverTag, get_takeover_request_count};
+pub use takeover::{SEAL_FENCE_INTERVAL, Takeover, TakeoverEvent, TakeoverTag, get_takeover_request_count};
 pub use unknown_slot::HedgeDelays;
 pub use writer::LogWriter;
 pub use zonal::{ZonalGarbage, ZonalPolicy, ZonalPolicyError, ZonalStatus};

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use slotdb_format::ids::SlotNumber;
@@ -27,6 +28,8 @@ use crate::unverified::{MAX_UNVERIFIED_SLOTS, UnverifiedSlots};
 use crate::validity::get_fence_count;
 use crate::writer::EarlySlot;
 
+/// While a sealer reads a long log, it writes a fence this often, so that no node takes over.
+pub const SEAL_FENCE_INTERVAL: Duration = Duration::from_secs(2);
 /// Catching up on a log with a small window needs this many requests in flight too.
 const MIN_CONCURRENT_SLOTS: usize = 128;
 pub(crate) const MAX_MARGIN: u64 = 1024;

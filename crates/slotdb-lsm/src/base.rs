@@ -78,16 +78,16 @@ pub trait BaseReader: Send + Sync {
         false
     }
 
-    fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>>;
+    fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
+        self.get_with_priority(key, ReadPriority::Interactive)
+    }
 
     /// As `get`. A request with many keys passes [`ReadPriority::Bulk`], so that it does not delay small ones.
     fn get_with_priority<'a>(
         &'a self,
         key: &'a StateKey,
-        _priority: ReadPriority,
-    ) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
-        self.get(key)
-    }
+        priority: ReadPriority,
+    ) -> BoxFuture<'a, Result<Option<Record>, LoadError>>;
 
     /// As `get_with_priority`, but does not read a large value.
     fn get_header<'a>(
@@ -161,8 +161,12 @@ impl BaseReader for HeaderReader<'_> {
         self.0.get_cached(key)
     }
 
-    fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
-        self.0.get(key)
+    fn get_with_priority<'a>(
+        &'a self,
+        key: &'a StateKey,
+        priority: ReadPriority,
+    ) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
+        self.0.get_with_priority(key, priority)
     }
 
     fn get_read_depth(&self) -> ReadDepth {

@@ -1,14 +1,9 @@
 //! Converts between the state machine's time types and those of the standard library.
 
-use std::time::Duration;
-
-use slotdb_format::time::{Instant, Now, STORE_RESOLUTION, StoreClockSample};
+use slotdb_format::time::{Instant, MAX_TIMER_DURATION, Now, STORE_RESOLUTION, StoreClockSample};
 use slotdb_store::{Bucket, read_monotonic_clock, read_wall_clock};
 
 use crate::NodeError;
-
-/// Later deadlines are clamped, so that `Instant::NEVER` does not overflow.
-const MAX_WAIT: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy)]
 pub struct Clock {
@@ -32,7 +27,7 @@ pub fn convert_from_std(instant: std::time::Instant) -> Instant {
 }
 
 pub fn convert_deadline(deadline: Instant) -> std::time::Instant {
-    let timeout = (deadline - read_monotonic_clock()).min(MAX_WAIT);
+    let timeout = (deadline - read_monotonic_clock()).min(MAX_TIMER_DURATION);
     std::time::Instant::now() + timeout
 }
 

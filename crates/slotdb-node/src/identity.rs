@@ -17,8 +17,10 @@ use crate::{NodeError, NodeOptions};
 
 /// In the cache directory. It holds the URL of the last database that was served from there.
 const LAST_DATABASE_FILE: &str = "last-database";
-/// How long after another database's last notice a node refuses clients. Notices are repeated each second.
-const NOTICE_DURATION: Duration = Duration::from_secs(3);
+/// Between the notices that another database's node sends to an address that has answered.
+pub(crate) const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+/// A node refuses clients until it has missed this many.
+const MISSED_NOTICE_COUNT: u32 = 3;
 
 pub struct Identity {
     pub database_id: DatabaseId,
@@ -69,7 +71,8 @@ impl Identity {
         if let Some(seal) = self.seal.get() {
             return Err(NetError::Sealed(seal.clone()));
         }
-        let notice = self.notice.lock().filter(|(_, received_at)| received_at.elapsed() < NOTICE_DURATION);
+        let notice =
+            self.notice.lock().filter(|(_, received_at)| received_at.elapsed() < NOTICE_INTERVAL * MISSED_NOTICE_COUNT);
         notice.map_or(Ok(()), |(expected_id, _)| {
             Err(NetError::WrongDatabase(format!(
                 "the node has database {0}, but refuses clients while a running cluster of database {expected_id} \

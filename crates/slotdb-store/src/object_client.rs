@@ -20,6 +20,7 @@ use slotdb_format::log::{Floor, ZonalBucketId};
 use slotdb_format::store::{
     INBOX_DIRECTORY, ObjectName, PutCondition, StoreRequest, StoreResponse, StoredObject, ZONAL_BUCKET_DIRECTORY,
 };
+use slotdb_format::time::KEY_WRITE_INTERVAL;
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::Instant;
@@ -36,8 +37,6 @@ use crate::transfer_window::{MIN_WINDOW_UPLOAD_BYTES, TransferWindows};
 use crate::zonal::{ZonalBuckets, parse_url_path};
 use crate::{Bucket, BucketError};
 
-/// Some stores accept one write a second to one object.
-const FLOOR_INTERVAL: Duration = Duration::from_secs(1);
 const ABORT_LIST_DIRECTORY: &str = "aborts";
 /// For all scans of the log together. Each GET needs a connection, and hundreds of reads may scan at once.
 const MAX_SCAN_REQUESTS: usize = 512;
@@ -112,7 +111,7 @@ impl ObjectClient {
         Ok(objects.iter().filter_map(|object| parse_url_path(&object.path)).collect())
     }
 
-    /// Delays a write of the floor until `FLOOR_INTERVAL` after the end of the previous one.
+    /// Delays a write of the floor until `KEY_WRITE_INTERVAL` after the end of the previous one.
     pub(crate) fn with_floor_interval(self) -> Self {
         Self { floor_due_at: Some(Arc::new(Mutex::new(Instant::now()))), ..self }
     }
@@ -237,7 +236,7 @@ impl CheckpointBucket for ObjectClient {
         let mut due_at = due_at.lock().await;
         tokio::time::sleep_until(*due_at).await;
         let result = self.put_payload(path, bytes.into(), condition).await;
-        *due_at = Instant::now() + FLOOR_INTERVAL;
+        *due_at = Instant::now() + KEY_WRITE_INTERVAL;
         result
     }
 

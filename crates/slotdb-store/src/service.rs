@@ -15,7 +15,7 @@ use slotdb_checkpoint::{
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogHead};
 use slotdb_format::model::{QueryResult, ReadRequest, ReadResponse, RetentionStatus};
-use slotdb_format::time::Timestamp;
+use slotdb_format::time::{KEY_WRITE_INTERVAL, Timestamp};
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_history::{DEFAULT_STEP_BYTES, History, read_slot_step};
 use slotdb_lsm::table::{TableCache, TableReader};
@@ -35,7 +35,6 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that has applied nothing since the newest checkpoint waits for none, and makes one poll in this many.
 const IDLE_POLL_DIVISOR: u64 = 10;
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How long a checkpoint is warmed before the node gets it. What is still cold is loaded on demand.
 const WARM_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same when the node cannot serve without the checkpoint.
@@ -368,7 +367,8 @@ async fn write_checkpoints(
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot write a checkpoint");
-                sleep(RETRY_DELAY).await;
+                // The next attempt may write the same checkpoint object and the floor.
+                sleep(KEY_WRITE_INTERVAL).await;
             }
         }
         tokio::select! {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use chrono::{DateTime, SecondsFormat};
@@ -14,10 +13,9 @@ use slotdb::{ConnectOptions, Consistency, Database, Error, Position, RefusalReas
 use slotdb_flags::ConnectArgs;
 
 use super::NoArgs;
+use super::POLL_INTERVAL;
 use super::output::{Incomplete, Printer};
 use crate::confirmation::ConfirmationArgs;
-
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct PurgeArgs {

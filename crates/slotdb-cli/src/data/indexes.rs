@@ -2,17 +2,15 @@
 
 use std::convert::Infallible;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use indicatif::HumanCount;
 use serde_json::json;
 use slotdb::json::JsonKey;
 use slotdb::{Consistency, Database, IndexBuildInfo};
 
+use super::POLL_INTERVAL;
 use super::index_comparison::is_index_damaged;
 use super::output::{EXIT_NEGATIVE, Printer, escape_controls};
-
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct ViolationArgs {
@@ -54,7 +52,7 @@ pub async fn list_violations(
 pub(super) async fn report_build_progress(database: &Database, table: &str, index: &str) -> Infallible {
     let database = database.with_consistency(Consistency::Local);
     loop {
-        tokio::time::sleep(PROGRESS_INTERVAL).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
         let builds = database.list_index_builds().await.unwrap_or_default();
         for build in builds.iter().filter(|build| *build.table == *table && *build.index == *index) {
             eprintln!("{}", format_build(build));

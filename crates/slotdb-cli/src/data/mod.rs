@@ -18,11 +18,15 @@ mod write;
 mod zonal_status;
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 pub use output::report_error;
 
 use output::Printer;
 use slotdb_flags::ConnectArgs;
+
+/// Between the checks of work that a command waits for.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub enum DataCommand {

@@ -1,28 +1,25 @@
 //! Retries of the writes of long-running commands.
 
-use std::time::Duration;
-
 use slotdb::{Error, RefusalReason};
+use slotdb_format::retry::get_retry_delay;
 
 /// How often a write is sent again after an unknown outcome.
 pub const MAX_UNKNOWN_RETRY_COUNT: u32 = 5;
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
 
 /// An overloaded node is making progress and has applied nothing of a refused write, so there is no limit.
 pub async fn retry_overloaded<T, F>(mut commit: impl FnMut() -> F) -> Result<T, Error>
 where
     F: Future<Output = Result<T, Error>>,
 {
-    let mut retry_delay = FIRST_RETRY_DELAY;
+    let mut retry_count = 0;
     loop {
         match commit().await {
             Err(Error::Refused(
                 RefusalReason::Overloaded | RefusalReason::LimitReached(_) | RefusalReason::QueueFull,
-            )) => tokio::time::sleep(retry_delay).await,
+            )) => tokio::time::sleep(get_retry_delay(retry_count)).await,
             result => return result,
         }
-        retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+        retry_count += 1;
     }
 }
 
@@ -31,9 +28,9 @@ pub async fn commit_with_retries<T, F>(mut commit: impl FnMut() -> F) -> Result<
 where
     F: Future<Output = Result<T, Error>>,
 {
-    for _ in 0..MAX_UNKNOWN_RETRY_COUNT {
+    for retry_count in 0..MAX_UNKNOWN_RETRY_COUNT {
         match retry_overloaded(&mut commit).await {
-            Err(Error::OutcomeUnknown { .. }) => tokio::time::sleep(FIRST_RETRY_DELAY).await,
+            Err(Error::OutcomeUnknown { .. }) => tokio::time::sleep(get_retry_delay(retry_count)).await,
             result => return result,
         }
     }

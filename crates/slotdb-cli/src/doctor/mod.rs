@@ -18,9 +18,8 @@ use crate::bill::Prices;
 use crate::bucket_args::BucketArgs;
 use crate::data::output::Printer;
 use crate::server::{SlotIntervalArgs, ZonalArgs};
+use slotdb_format::time::TIMER_RESOLUTION;
 
-/// The finest interval of the runtime's timer.
-const MIN_SERIES_INTERVAL: Duration = Duration::from_millis(1);
 /// Above this, a further slot rarely lands before the earlier ones.
 const HIGH_CORRELATION: f64 = 0.7;
 /// What one node's log and sequencer were measured to carry; see `docs/reference/performance.md`.
@@ -80,7 +79,7 @@ pub async fn run_doctor(args: DoctorArgs) -> anyhow::Result<()> {
     };
     let duration = Duration::from_secs(args.duration.into());
     // A sparser series would leave too few samples.
-    let interval = policy.slot_interval.clamp(MIN_SERIES_INTERVAL, policy.max_slot_wait);
+    let interval = policy.slot_interval.clamp(TIMER_RESOLUTION, policy.max_slot_wait);
     eprintln!("measuring for about {} s", args.duration + 15);
     let measurement = measure_buckets(&buckets, write_quorum, interval, duration).await?;
     if measurement.is_rate_limited {

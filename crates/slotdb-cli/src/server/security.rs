@@ -7,13 +7,14 @@ use std::io::Write;
 use std::net::IpAddr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context, bail};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
     KeyUsagePurpose,
 };
+use slotdb_format::time::DAY;
 use slotdb_node::Permission;
 use slotdb_node::security::files::{
     CA_CERTIFICATE_FILE, CERTIFICATE_FILE, NODE_SERVER_NAME, PEER_TOKEN_FILE, PRIVATE_KEY_FILE,
@@ -21,7 +22,6 @@ use slotdb_node::security::files::{
 
 use super::named_tokens::{AddTokenArgs, RemoveTokenArgs, add_token, create_token, remove_token};
 
-const DAY: Duration = Duration::from_secs(86_400);
 const VALIDITY_DAYS: u32 = 3650;
 const BUILT_IN_NAMES: [&str; 4] = [NODE_SERVER_NAME, "localhost", "127.0.0.1", "::1"];
 

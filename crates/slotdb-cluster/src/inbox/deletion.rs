@@ -8,12 +8,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use slotdb_format::store::InboxName;
-use slotdb_format::time::Instant;
+use slotdb_format::time::{Instant, KEY_WRITE_INTERVAL};
 
 use crate::node::effects::Effects;
 use crate::node::operation::InboxDelete;
 
-const KEY_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// A deferred delete that has failed counts as in flight for another `KEY_WRITE_INTERVAL`.
 const MAX_DELETES_IN_FLIGHT: usize = 64;
 

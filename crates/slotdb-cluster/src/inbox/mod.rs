@@ -24,8 +24,6 @@ use slotdb_log::{Backoff, get_transfer_time};
 use crate::node::effects::Effects;
 use crate::node::operation::{InboxTag, Operation};
 
-/// A working leader folds every inbox object within this time.
-pub(super) const MAX_FOLD_AGE: Duration = Duration::from_secs(1);
 /// Unreserved objects are folded in the order of their numbers. Those that releases up to 0.3.0 have left may hold
 /// acknowledged inserts, and have lower numbers than this.
 const FIRST_OBJECT_NUMBER: u64 = 1 << 48;

@@ -173,9 +173,7 @@ impl Resolver {
         match (tag, &mut self.search) {
             (ResolverTag::WriteList(write), _) => self.writer.handle_response(now, write, &response, reader),
             (ResolverTag::Search(tag), Some(search)) => {
-                let found = search.inbox.handle_response(now, tag, response, |_| false);
-                let stored = found.into_iter().flat_map(|object| object.submissions);
-                for insert in stored.filter(EncodedSubmission::is_insert) {
+                for insert in search.inbox.find_inserts(now, tag, response) {
                     search.submissions.entry(insert.get_id()).and_modify(|submission| *submission = insert);
                 }
             }

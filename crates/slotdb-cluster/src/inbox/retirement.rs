@@ -86,12 +86,9 @@ impl Retirements {
         match (tag, &mut self.search) {
             (ResolverTag::WriteList(write), _) => self.writer.handle_response(now, write, &response, reader),
             (ResolverTag::Search(tag), Some(search)) => {
-                let found = search.inbox.handle_response(now, tag, response, |_| false);
-                let mut stored = found.into_iter().flat_map(|object| object.submissions);
+                let mut inserts = search.inbox.find_inserts(now, tag, response);
                 search.has_insert |= !is_planted(PlantedBug::RetireWithoutInboxSearch)
-                    && stored.any(|stored| {
-                        stored.is_insert() && stored.get_id().writer_id.is_dated_before(search.first_day)
-                    });
+                    && inserts.any(|insert| insert.get_id().writer_id.is_dated_before(search.first_day));
             }
             (ResolverTag::Search(_), None) => {}
         }

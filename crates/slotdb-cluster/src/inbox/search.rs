@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use slotdb_format::store::{InboxName, MAX_LISTED_INBOX_OBJECTS, ObjectName, StoreRequest, StoreResponse};
 use slotdb_format::stored::inbox::{FoldOrder, decode_inbox_object, get_fold_order};
 use slotdb_format::time::Instant;
+use slotdb_format::wire::EncodedSubmission;
 use slotdb_format::wire::SubmissionGroup;
 use slotdb_log::{Backoff, LogError};
 
@@ -97,6 +98,17 @@ impl InboxSearch {
     }
 
     /// Returns each object once. Listed objects for which `is_known` holds are not read.
+    /// As [`Self::handle_response`], for a search that reads every object. Returns the inserts that the response has.
+    pub fn find_inserts(
+        &mut self,
+        now: Instant,
+        tag: SearchTag,
+        response: StoreResponse,
+    ) -> impl Iterator<Item = EncodedSubmission> + use<> {
+        let found = self.handle_response(now, tag, response, |_| false);
+        found.into_iter().flat_map(|object| object.submissions).filter(EncodedSubmission::is_insert)
+    }
+
     pub fn handle_response(
         &mut self,
         now: Instant,

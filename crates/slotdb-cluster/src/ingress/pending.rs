@@ -1,8 +1,7 @@
 //! One submission that waits for its verdict, and the paths that it has taken.
 
-use std::time::Duration;
-
 use slotdb_format::ids::{ConnectionId, KeyspaceId};
+use slotdb_format::limits::{DEFAULT_TIMEOUT, MAX_FOLD_AGE};
 use slotdb_format::model::{self, Insert, Route};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::{ClientResponse, EncodedSubmission, get_timeout_ms};
@@ -11,12 +10,8 @@ use slotdb_format::writer_day::WriterDay;
 use super::credits::AccountedUsage;
 use super::inline_budget::SeparableValues;
 use super::segment_writer::{SegmentWriter, StoredValues};
-use crate::inbox::{MAX_FOLD_AGE, SubmissionQueue};
+use crate::inbox::SubmissionQueue;
 use crate::node::effects::Effects;
-
-/// The leader keeps an attempt for at most this long, which bounds its work for a connection that has closed.
-/// The node renews an unanswered one at four fifths of it.
-const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The submissions that leave for the leader next.
 pub(super) struct ForwardQueue {
@@ -145,7 +140,8 @@ impl Pending {
         let waits_for_inbox = queue.is_leader_unreachable && self.may_need_segment(&queue.segments);
         if !self.is_expired(now) && !waits_for_inbox {
             let deadline = if self.is_stored() { Instant::NEVER } else { self.deadline };
-            let timeout_ms = get_timeout_ms(now, deadline.min(now + MAX_ATTEMPT_TIMEOUT));
+            // This bounds the leader's work for a connection that has closed. The node renews an attempt before it ends.
+            let timeout_ms = get_timeout_ms(now, deadline.min(now + DEFAULT_TIMEOUT));
             (self.forwarding, self.renewed_at) = (Forwarding::Sent { generation: queue.generation }, now);
             if let Some(submission) = self.place_values(now, copy, &mut queue.segments) {
                 queue.submissions.push(submission.with_timeout_ms(timeout_ms));
@@ -276,7 +272,7 @@ impl Pending {
 
     /// Sooner for an abort, whose id a writer can settle without any entry that would answer it.
     pub fn is_renewal_due(&self, now: Instant) -> bool {
-        let interval = if self.submission.is_abort() { MAX_FOLD_AGE } else { MAX_ATTEMPT_TIMEOUT / 5 * 4 };
+        let interval = if self.submission.is_abort() { MAX_FOLD_AGE } else { DEFAULT_TIMEOUT / 5 * 4 };
         self.accounted.has_credit() && now - self.renewed_at >= interval
     }
 

@@ -11,9 +11,8 @@ use slotdb_txn::{BatchWrites, SortBudget, WriteSummary, WrittenKeys};
 
 use crate::PeerLink;
 use crate::node::effects::Effects;
-use crate::wire::{Barrier, BarrierKeys, PeerMessage};
+use crate::wire::{BARRIER_INTERVAL, Barrier, BarrierKeys, PeerMessage};
 
-const BARRIER_PROBE_INTERVAL: Duration = Duration::from_millis(3);
 /// Keeps the local reads of every node current while no slots are written.
 const PROBE_INTERVAL: Duration = Duration::from_millis(80);
 const MAX_REQUESTS: usize = 65_536;
@@ -127,7 +126,7 @@ impl Barriers {
         }
         let mut awaited_times = self.requests.iter().map(|request| request.received_at).chain(self.awaited_proof_at);
         let due_at = match awaited_times.find(|time| *time >= self.probed_at) {
-            Some(time) => (self.probed_at + BARRIER_PROBE_INTERVAL).max(time + Duration::from_micros(1)),
+            Some(time) => (self.probed_at + BARRIER_INTERVAL).max(time + Duration::from_micros(1)),
             None => self.probed_at.max(current_at) + self.idle_probe_interval.unwrap_or_default().max(PROBE_INTERVAL),
         };
         if effects.poll_deadline(now, due_at) {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{IntentId, Position, SlotNumber};
+use slotdb_format::limits::MAX_FOLD_AGE;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{InboxName, ObjectName, StoreRequest, StoreResponse};
 use slotdb_format::stored::inbox::{FoldOrder, get_fold_order};
@@ -21,7 +22,6 @@ use slotdb_log::LogWriter;
 use super::reservations::Reservations;
 use super::scheduler_link::SchedulerLink;
 use super::takeover_listings::TakeoverListings;
-use crate::inbox::MAX_FOLD_AGE;
 use crate::inbox::deletion::InboxDeletes;
 use crate::inbox::search::{FoundObject, InboxSearch, SearchError};
 use crate::node::effects::Effects;

@@ -17,13 +17,13 @@ use std::collections::VecDeque;
 
 use slotdb_format::collections::{HashMap, HashSet};
 use slotdb_format::ids::{IntentId, Position, SlotNumber};
+use slotdb_format::limits::MAX_FOLD_AGE;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
 
 use super::path_record::PathRecord;
 use crate::PeerLink;
-use crate::inbox::MAX_FOLD_AGE;
 use crate::node::effects::Effects;
 use crate::wire::{PeerMessage, ReservationReply};
 

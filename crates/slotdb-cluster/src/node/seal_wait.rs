@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use slotdb_format::ids::Position;
 use slotdb_format::time::Instant;
+use slotdb_log::SEAL_FENCE_INTERVAL;
 
 use crate::inbox::abort_list_reader::AbortListReader;
 
-/// A takeover follows a sealer's last fence by this long. It is the outage that an interrupted seal causes.
-const SEAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A takeover follows a sealer's last fence by this many of its intervals. That is the outage that an interrupted seal causes.
+const MISSED_FENCE_COUNT: u32 = 5;
 /// Limits the reads of the list. It is shorter than the lease timeout, for which a deposed leader waits.
 const LIST_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -48,6 +49,6 @@ impl SealWait {
 
     pub fn is_waiting(&self, now: Instant, abort_list: &AbortListReader) -> bool {
         abort_list.get_list().position == Position(u64::MAX)
-            && self.fence_found_at.is_some_and(|found_at| now < found_at + SEAL_TIMEOUT)
+            && self.fence_found_at.is_some_and(|found_at| now < found_at + SEAL_FENCE_INTERVAL * MISSED_FENCE_COUNT)
     }
 }

@@ -37,11 +37,10 @@ use crate::reads::purge_check::PurgeCheck;
 use crate::reads::read_view::is_index_rebuilding;
 use crate::watches::WatchStream;
 use crate::watches::update::WatchPublisher;
-use crate::wire::{Barrier, BarrierKeys, PeerMessage};
+use crate::wire::{BARRIER_INTERVAL, Barrier, BarrierKeys, PeerMessage};
 
 /// A read as of a time further ahead of log time than this is invalid. It covers the skew of a client's clock.
 const MAX_TIME_LEAD: Duration = Duration::from_secs(5);
-const BARRIER_INTERVAL: Duration = Duration::from_millis(3);
 const BARRIER_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) const SCAN_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_WAITING_READS: usize = 65_536;

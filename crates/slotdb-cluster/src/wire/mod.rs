@@ -27,6 +27,8 @@ pub(crate) const STANDBY_COUNT: u32 = 2;
 pub(crate) const STANDBY_PING_INTERVAL: Duration = Duration::from_millis(10);
 /// Either side closes a link that carries nothing for this long, plus the slowness that it has observed.
 pub(crate) const LINK_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Strong reads that arrive within this time share one barrier, and the barriers one probe of the log.
+pub(crate) const BARRIER_INTERVAL: Duration = Duration::from_millis(3);
 /// All nodes together may always have this cost unanswered: 15,000 writes/s of 330 bytes for 240 ms.
 /// A delay at a lower load has another cause, and less credit would only add to it.
 pub(crate) const MIN_CLUSTER_COST: usize = 2 << 20;

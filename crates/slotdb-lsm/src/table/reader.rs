@@ -227,10 +227,6 @@ impl BaseReader for TableReader {
         self.has_missing_table.load(Ordering::Relaxed)
     }
 
-    fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
-        self.get_with_priority(key, ReadPriority::Interactive)
-    }
-
     fn get_with_priority<'a>(
         &'a self,
         key: &'a StateKey,

@@ -24,7 +24,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use slotdb_format::wire::Hello;
-use slotdb_net::{Connection, NetError};
+use slotdb_net::{Connection, NetError, accept_socket};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::DuplexStream;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -41,11 +41,10 @@ use self::movable_socket::{Destination, MovableSocket};
 use crate::context::Context;
 use crate::security::Grant;
 use crate::{Access, ClientLabel, DescriptorBudget, DescriptorPermit, NodeError, Security};
+use slotdb_format::limits::HANDSHAKE_TIMEOUT;
 
 /// The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Finds connections whose other end has lost power.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
@@ -104,21 +103,15 @@ pub async fn accept_connections(context: Arc<Context>, listener: TcpListener) {
     let limits = Arc::new(ConnectionLimits { clients: Arc::new(Semaphore::new(max_connections)), descriptors });
     let mut eviction = CancellationToken::new();
     loop {
-        match listener.accept().await {
-            Ok((stream, remote_address)) => {
-                if handshakes.available_permits() == 0 {
-                    std::mem::take(&mut eviction).cancel();
-                }
-                let permit = handshakes.clone().acquire_owned().await.expect("the semaphore is never closed");
-                let slot = HandshakeSlot { _permit: permit, eviction: eviction.clone() };
-                let task = serve_socket(context.clone(), limits.clone(), slot, stream, remote_address);
-                context.spawn_client_task(task);
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
+        let (stream, remote_address) =
+            accept_socket(&listener, |error| tracing::warn!(%error, "cannot accept a connection")).await;
+        if handshakes.available_permits() == 0 {
+            std::mem::take(&mut eviction).cancel();
         }
+        let permit = handshakes.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let slot = HandshakeSlot { _permit: permit, eviction: eviction.clone() };
+        let task = serve_socket(context.clone(), limits.clone(), slot, stream, remote_address);
+        context.spawn_client_task(task);
     }
 }
 

@@ -13,11 +13,10 @@ use tokio::time::Instant;
 use super::HANDSHAKE_TIMEOUT;
 use super::dial::open_connection;
 use crate::context::Context;
+use crate::identity::NOTICE_INTERVAL;
 
 /// Between attempts while nothing answers at the address.
 pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
-/// Between hellos to a node that has answered.
-const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// An address without a node for this long counts as removed from the cluster.
 const MAX_ABSENCE: Duration = Duration::from_secs(3600);
 

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use slotdb_format::time::DAY;
 use slotdb_net::ServerTls;
 use x509_parser::certificate::Validity;
 use x509_parser::pem::Pem;
@@ -9,7 +10,6 @@ use x509_parser::time::ASN1Time;
 
 use super::files::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, NODE_SERVER_NAME};
 
-const DAY: Duration = Duration::from_secs(86_400);
 const WARNING_PERIOD: Duration = Duration::from_secs(30 * DAY.as_secs());
 const REMEDY: &str = "replace the certificates (`slotdb security init` creates new ones)";
 

@@ -8,14 +8,13 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use slotdb_format::store::PutCondition;
+use slotdb_format::time::KEY_WRITE_INTERVAL;
 use tokio::time::Instant;
 
 use super::probe_paths::get_probe_path;
 use super::retry::{Access, retry_transient_errors};
 use super::{Bucket, BucketError};
 
-/// Some stores refuse a delete of a key for this long after its write.
-const KEY_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_DELETES: usize = 48;
 
 /// One attempt. A permanent error ends the measurement instead.

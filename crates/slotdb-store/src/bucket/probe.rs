@@ -15,13 +15,13 @@ use object_store::path::Path;
 use object_store::{Error, Extensions, GetOptions, PutMode};
 use parking_lot::Mutex;
 use slotdb_format::store::{PutCondition, StoredObject};
-use slotdb_format::time::{MAX_CLOCK_SKEW_MS, StoreClockSample, Timestamp};
+use slotdb_format::time::{KEY_WRITE_INTERVAL, MAX_CLOCK_SKEW_MS, StoreClockSample, Timestamp};
 use tokio_util::sync::CancellationToken;
 
 use super::options::BucketClass;
 use super::probe_paths::{PROBE_DIRECTORY, create_probe_path, is_probe_path};
 use super::request_kind::RequestKind;
-use super::retry::{MAX_DELAY, attempt_put};
+use super::retry::attempt_put;
 use super::{Bucket, BucketError, retry_request, to_stored_object};
 
 const CONCURRENT_CREATE_COUNT: usize = 3;
@@ -155,7 +155,7 @@ impl Probe<'_> {
         // Two objects with the same content can have the same version.
         let texts =
             [(replaced, "replaced"), (kept, "kept"), (overwritten, TEXT), (deleted, TEXT), (bulk_deleted, TEXT)];
-        let get_writable_time = |path: &Path| (path.clone(), tokio::time::Instant::now() + MAX_DELAY);
+        let get_writable_time = |path: &Path| (path.clone(), tokio::time::Instant::now() + KEY_WRITE_INTERVAL);
         let creates = join_all(texts.map(|(path, text)| {
             self.put_text(path, text, PutCondition::CreateOnly).map_ok(move |_| get_writable_time(path))
         }));

@@ -11,6 +11,7 @@ use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload, RetryError};
 use slotdb_format::store::PutCondition;
+use slotdb_format::time::KEY_WRITE_INTERVAL;
 use tokio::time::Instant;
 
 use super::responses::find_element_text;
@@ -19,8 +20,6 @@ use super::{BucketError, to_put_error, to_put_mode};
 /// Counts from the first failure, so that an attempt that stalled for longer is retried too.
 pub const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const FIRST_DELAY: Duration = Duration::from_millis(50);
-/// Also the delay after a write gets status 429, with which some stores limit a key to one write a second.
-pub(super) const MAX_DELAY: Duration = Duration::from_secs(1);
 /// With status 400, these report an upload that the store has not received whole, and so has not verified.
 pub(super) const INCOMPLETE_UPLOAD_CODES: [&str; 2] = ["RequestTimeout", "IncompleteBody"];
 /// With status 400, stores report an upload that was damaged in transit.
@@ -81,9 +80,9 @@ impl Backoff {
             return Err(error);
         }
         tracing::debug!(%error, "retrying a store request");
-        self.delay = (self.delay * 2).clamp(FIRST_DELAY, MAX_DELAY);
+        self.delay = (self.delay * 2).clamp(FIRST_DELAY, KEY_WRITE_INTERVAL);
         let is_key_limited = self.access == Access::Write && error.is_key_limited();
-        let delay = if is_key_limited { MAX_DELAY } else { self.delay.mul_f64(rand::random_range(0.5..1.0)) };
+        let delay = if is_key_limited { KEY_WRITE_INTERVAL } else { self.delay.mul_f64(rand::random_range(0.5..1.0)) };
         tokio::time::sleep(delay).await;
         Ok(())
     }

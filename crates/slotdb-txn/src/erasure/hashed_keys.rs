@@ -104,10 +104,6 @@ impl BaseReader for HashedKeyReader {
         self.inner.has_missing_table()
     }
 
-    fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
-        self.get_with_priority(key, ReadPriority::Interactive)
-    }
-
     fn get_with_priority<'a>(
         &'a self,
         key: &'a StateKey,

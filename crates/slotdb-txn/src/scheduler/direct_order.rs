@@ -11,19 +11,15 @@
 //! direct table is used again only after a later search has read every object, and so has folded the acknowledged inserts.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use slotdb_format::collections::HashMap;
+use slotdb_format::limits::MAX_FOLD_AGE;
 use slotdb_format::model::{Check, Key, Mutation, MutationKind, Name, Operation, Submission};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::{Instant, Timestamp};
 
 use super::queued::QueuedSubmission;
 use crate::Catalog;
-
-/// The search must start this long after the arrival. By then
-/// a node that still sees the dropped table is too stale for the direct path, and gives no new insert that table's id.
-const NAME_REUSE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct FinishedSearch {
@@ -77,7 +73,9 @@ impl DirectOrder {
 
     fn may_reuse_name(&self, received_at: Option<Instant>) -> bool {
         let FinishedSearch { started_at, has_damaged_object } = self.last_search.unwrap_or_default();
-        !has_damaged_object && is_received_before(received_at.map(|time| time + NAME_REUSE_DELAY), started_at)
+        // After `MAX_FOLD_AGE`, a node that still sees the dropped table is too stale for the direct path,
+        // and gives no new insert that table's id.
+        !has_damaged_object && is_received_before(received_at.map(|time| time + MAX_FOLD_AGE), started_at)
     }
 
     pub fn find_wait_reason(&self, queued: &QueuedSubmission, catalog: &Catalog) -> Option<WaitReason> {

@@ -12,6 +12,7 @@ use slotdb_format::ids::{Position, WriterId};
 use slotdb_format::log::{Batch, CommittedBatch, LogCursor, StateKey};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::compaction::{Change, RowSource, select_rows};
+use slotdb_lsm::table::ReadPriority;
 use slotdb_lsm::{BaseReader, Layer, LayerBatch, LoadError, ScanRequest, SharedBase};
 
 use super::sweep::{SweepStep, sweep_records};
@@ -228,7 +229,11 @@ impl BaseReader for EmptyBase {
         Some(None)
     }
 
-    fn get<'a>(&'a self, _key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
+    fn get_with_priority<'a>(
+        &'a self,
+        _key: &'a StateKey,
+        _priority: ReadPriority,
+    ) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
         ready(Ok(None)).boxed()
     }
 

@@ -31,7 +31,11 @@ impl BaseReader for MeteredBase {
         None
     }
 
-    fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
+    fn get_with_priority<'a>(
+        &'a self,
+        key: &'a StateKey,
+        _priority: ReadPriority,
+    ) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
         self.read_bytes
             .fetch_add(self.base.records.get(key).map_or(0, |record| record.value.get_value_bytes()), Relaxed);
         self.base.get(key)

@@ -66,7 +66,11 @@ impl BaseReader for UncachedBase {
         None
     }
 
-    fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
+    fn get_with_priority<'a>(
+        &'a self,
+        key: &'a StateKey,
+        _priority: ReadPriority,
+    ) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
         ready(Ok(self.records.get(key).cloned())).boxed()
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use slotdb_client::{Reply, Request};
 
 use super::create_mismatch_error;
+use super::polling::PollTimer;
 use crate::runtime::{Completion, Connector, Sessions, Timeout};
 use crate::{
     ConnectOptions, Consistency, ControlStatus, NodeControl, NodeStatistics, NodeStatus, Position, Result, Route,
@@ -134,6 +135,7 @@ impl Database {
     /// It needs the admin permission, and cluster version 5.
     pub async fn control_node(&self, control: NodeControl) -> Result<ControlStatus> {
         let (started_at, timeout) = (std::time::Instant::now(), self.timeout);
+        let mut timer = PollTimer::default();
         loop {
             let Reply::Control(result) = self.execute_request(Request::Control(control)).await.result? else {
                 return Err(create_mismatch_error());
@@ -142,7 +144,7 @@ impl Database {
             if status.is_complete || started_at.elapsed() >= timeout {
                 return Ok(status);
             }
-            tokio::time::sleep(super::schema::MAX_INDEX_POLL_INTERVAL).await;
+            timer.wait_for_next_poll().await;
         }
     }
 

@@ -4,7 +4,7 @@ use slotdb_format::model::json::Document;
 use slotdb_format::model::{Operation, check_declared_fields};
 
 use super::Database;
-use super::schema::{MAX_INDEX_POLL_INTERVAL, MIN_INDEX_POLL_INTERVAL};
+use super::polling::PollTimer;
 use crate::{Consistency, DeclaredField, Error, InvalidInput, KeyRange, Result, Scan};
 
 const MAX_LISTED_ROWS: usize = 5;
@@ -25,7 +25,7 @@ impl Database {
             intent_id: intent_id.into(),
             cause: format!("the schema is being checked, but the wait failed; set it again to wait ({error})"),
         };
-        let (database, mut interval) = (self.with_consistency(Consistency::Local), MIN_INDEX_POLL_INTERVAL);
+        let (database, mut timer) = (self.with_consistency(Consistency::Local), PollTimer::default());
         loop {
             let info =
                 database.list_tables().await.map_err(convert_error)?.into_iter().find(|info| *info.name == *table);
@@ -44,8 +44,7 @@ impl Database {
                     )
                 }
                 Some(_) => {
-                    tokio::time::sleep(interval).await;
-                    interval = (interval * 2).min(MAX_INDEX_POLL_INTERVAL);
+                    timer.wait_for_next_poll().await;
                     continue;
                 }
             };

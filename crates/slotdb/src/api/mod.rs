@@ -9,6 +9,7 @@ mod index_violations;
 mod keyed_run;
 mod keys;
 mod mirror;
+mod polling;
 mod read;
 mod scan;
 mod schema;

@@ -6,15 +6,12 @@ use slotdb_format::cluster_version::{ClusterVersion, PURGE_VERSION_MESSAGE};
 use slotdb_format::model::{Name, Operation, Query, QueryResult};
 use slotdb_format::writer_day::WriterDay;
 
+use super::polling::PollTimer;
 use super::{Database, convert_to_ms, create_mismatch_error};
 use crate::{
     Consistency, Error, IndexBuildInfo, IndexInfo, InvalidInput, Position, Result, RetentionStatus, TableInfo,
     TableOptions, Timestamp, Verdict,
 };
-
-/// The interval between checks of an index doubles from the first to the second.
-pub(super) const MIN_INDEX_POLL_INTERVAL: Duration = Duration::from_millis(1);
-pub(super) const MAX_INDEX_POLL_INTERVAL: Duration = Duration::from_millis(16);
 
 /// The most duplicated values, and the most rows of each, in the error of a failed build.
 const MAX_LISTED_VIOLATIONS: usize = 20;
@@ -91,7 +88,7 @@ impl Database {
             ),
         };
         let database = self.with_consistency(Consistency::Local);
-        let mut interval = MIN_INDEX_POLL_INTERVAL;
+        let mut timer = PollTimer::default();
         loop {
             let index = database.find_index(table, &name).await.map_err(convert_error)?;
             let is_same = |index: &IndexInfo| {
@@ -111,9 +108,8 @@ impl Database {
                     return Err(InvalidInput(message).into());
                 }
                 IndexInfo { is_ready: true, .. } => return Ok(()),
-                _ => tokio::time::sleep(interval).await,
+                _ => timer.wait_for_next_poll().await,
             }
-            interval = (interval * 2).min(MAX_INDEX_POLL_INTERVAL);
         }
     }
 

@@ -14,6 +14,7 @@ use slotdb_format::model::json::{Document, EditFailure};
 use slotdb_format::model::{
     FieldUpdate, Mutation, MutationKind, Name, Operation, RowSelector, ScanOutput, Transaction,
 };
+use slotdb_format::retry::get_retry_delay;
 
 use super::{Database, Scan, Verdict, convert_to_ms};
 use crate::runtime::{Mutex, generate_random};
@@ -24,9 +25,6 @@ use crate::{
 };
 
 const MAX_ATTEMPTS: u32 = 32;
-/// The delay before a retry is random, up to this much times 2 to the power of the attempts so far.
-const BACKOFF_UNIT: Duration = Duration::from_millis(5);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 /// A transaction in progress. Clones refer to the same one, and its reads may run concurrently.
 ///
@@ -294,7 +292,7 @@ impl ReadWriteTransaction {
         if attempt_count >= MAX_ATTEMPTS {
             return Err(RefusalReason::Contention { attempt_count }.into());
         }
-        let max_delay = BACKOFF_UNIT.saturating_mul(1 << attempt_count).min(MAX_BACKOFF);
+        let max_delay = get_retry_delay(attempt_count);
         tokio::time::sleep(Duration::from_micros((generate_random() % max_delay.as_micros()) as u64)).await;
         Ok(Some(Self::new(self.0.database.clone(), attempt_count)))
     }

@@ -8,7 +8,7 @@ use slotdb_format::limits::MAX_WATCH_WAIT;
 use slotdb_format::model::{Operation, Query, QueryResult, SUBSCRIPTION_TABLE, WatchQuery};
 use tokio::time::Instant;
 
-use super::schema::MAX_INDEX_POLL_INTERVAL;
+use super::polling::PollTimer;
 use super::{Database, create_mismatch_error};
 use crate::{
     Comparison, Consistency, Error, InvalidInput, KeyRange, Outcome, Position, RefusalReason, Result, Row, Scan,
@@ -160,6 +160,7 @@ impl Database {
             None => self.change_schema(Operation::Purge { position: Some(Position(0)) }).await?,
         };
         let deadline = Instant::now().checked_add(self.timeout);
+        let mut timer = PollTimer::default();
         loop {
             let subscriptions = self.load_subscriptions().await?;
             let advance = async |subscription: &Subscription| {
@@ -181,7 +182,7 @@ impl Database {
                 let advice = "let its consumer catch up, drop it, or use --force";
                 return Err(InvalidInput(format!("cannot purge up to position {target}: {problems}; {advice}")).into());
             }
-            tokio::time::sleep(MAX_INDEX_POLL_INTERVAL).await;
+            timer.wait_for_next_poll().await;
         }
     }
 

@@ -8,7 +8,6 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use slotdb_client::{Client, ClientOutput, CloseReason, RefusalReason, SequentialMap};
@@ -17,7 +16,7 @@ use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{ConnectionId, DatabaseId, IntentId, Position, RequestId};
 use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::model::InvalidInput;
-use slotdb_format::time::Instant;
+use slotdb_format::time::{Instant, MAX_TIMER_DURATION};
 use slotdb_format::wire::v3::ClientAdapter;
 use slotdb_format::wire::{ClientRequest, ClientResponse, UndecodedPage, decode_client_response};
 use slotdb_net::{Connection, FrameReader, FrameWriter, NetError};
@@ -36,8 +35,6 @@ use super::{Connector, generate_random};
 const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
 /// A burst of requests does not keep the driver from its sockets.
 const MAX_COMMANDS_PER_STEP: usize = 1024;
-/// Bounds the timer, so that a very long timeout cannot overflow the clock.
-const MAX_TIMER_DURATION: Duration = Duration::from_secs(3600);
 
 pub(super) struct Driver {
     client: Client,

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use slotdb_client::{ClientLimits, DEFAULT_TIMEOUT};
+use slotdb_client::ClientLimits;
 use slotdb_format::ids::DatabaseId;
+use slotdb_format::limits::DEFAULT_TIMEOUT;
 use slotdb_format::model::Route;
 
 /// Has no `Debug`, so that the token cannot reach a log.

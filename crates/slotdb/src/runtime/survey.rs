@@ -14,6 +14,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use slotdb_format::ids::DatabaseId;
+use slotdb_format::limits::HANDSHAKE_TIMEOUT;
 use slotdb_format::time::Instant;
 use slotdb_net::NetError;
 
@@ -24,7 +25,6 @@ use super::connector::Handshake;
 const MIN_WAIT: Duration = Duration::from_millis(100);
 const MAX_WAIT: Duration = Duration::from_millis(500);
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An index into the client's addresses, and one of the socket addresses that it resolves to.
 type Endpoint = (usize, SocketAddr);
@@ -135,7 +135,7 @@ impl Survey {
                         let connector = self.connector.clone();
                         self.tasks.push(Box::pin(async move {
                             let probe = connector.probe_database(node_index, endpoint.1);
-                            Event::Probed(endpoint, tokio::time::timeout(PROBE_TIMEOUT, probe).await.ok())
+                            Event::Probed(endpoint, tokio::time::timeout(HANDSHAKE_TIMEOUT, probe).await.ok())
                         }));
                     }
                 }

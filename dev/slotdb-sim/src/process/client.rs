@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use slotdb_client::{
-    Acknowledgement, Client, ClientConfig, ClientError, ClientLimits, ClientOutput, CloseReason, DEFAULT_TIMEOUT,
-    RefusalReason, Reply, Request, WatchProgress,
+    Acknowledgement, Client, ClientConfig, ClientError, ClientLimits, ClientOutput, CloseReason, RefusalReason, Reply,
+    Request, WatchProgress,
 };
 use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId};
+use slotdb_format::limits::DEFAULT_TIMEOUT;
 use slotdb_format::model::{Consistency, Query, ReadResponse};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::ClientResponse;

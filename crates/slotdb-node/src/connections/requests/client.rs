@@ -10,13 +10,13 @@ use parking_lot::Mutex;
 use slotdb_cluster::wire::requests::{Members, PeerClient, PeerError, PeerRequest, PeerResult};
 use slotdb_format::codec::decode_shared;
 use slotdb_format::collections::HashMap;
+use slotdb_format::limits::HANDSHAKE_TIMEOUT;
 use slotdb_format::wire::MIN_PEER_PROTOCOL_VERSION;
 use slotdb_net::{Connection, NetError};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::frames::{MessageJoiner, MessageSender, RequestFrame, encode_message};
 use super::{MAX_OUTSTANDING_BYTES, MAX_OUTSTANDING_REQUESTS};
-use crate::connections::HANDSHAKE_TIMEOUT;
 use crate::connections::dial::open_connection;
 use crate::connections::link_frames::LinkFrame;
 use crate::context::Context;
