@@ -12,7 +12,7 @@ use slotdb_format::model::{
 };
 use slotdb_format::time::Timestamp;
 
-use super::tables::{Table, Tables, encode_document, parse_document};
+use super::tables::{Index, Table, Tables, encode_document, parse_document};
 
 /// Row writes in order of first mutation. `Err` is the outcome of an intent that does not commit.
 type Writes = Vec<(Name, Key, Option<Row>)>;
@@ -54,16 +54,18 @@ impl Evaluator {
             Operation::DropTable { name } => self.drop_table(name),
             Operation::DropIndex { table, name } => self.drop_index(table, name),
             Operation::CreatePinnedIndex { .. } => unreachable!("the workload pins no index"),
-            Operation::CreateIndex { table, name, paths, is_unique } => self
-                .get_table(table)
-                .map(|table| drop(table.indexes.insert(name.clone(), (paths[0].clone(), *is_unique)))),
+            Operation::CreateIndex { table, name, paths, is_unique } => {
+                let index = Index { path: paths[0].clone(), is_unique: *is_unique, included_paths: Vec::new() };
+                self.get_table(table).map(|table| drop(table.indexes.insert(name.clone(), index)))
+            }
             Operation::CreateCoveringIndex { .. } | Operation::SetSchema { .. }
                 if self.cluster_version < ClusterVersion::V5 =>
             {
                 Err(create_invalid_outcome())
             }
-            Operation::CreateCoveringIndex { table, name, paths, .. } => {
-                self.get_table(table).map(|table| drop(table.indexes.insert(name.clone(), (paths[0].clone(), false))))
+            Operation::CreateCoveringIndex { table, name, paths, included_paths, .. } => {
+                let index = Index { path: paths[0].clone(), is_unique: false, included_paths: included_paths.clone() };
+                self.get_table(table).map(|table| drop(table.indexes.insert(name.clone(), index)))
             }
             Operation::SetSchema { table, fields } => {
                 self.get_table(table).map(drop).map(|()| self.schemas.requested = Some((table.clone(), fields.clone())))
@@ -368,7 +370,7 @@ impl Evaluator {
     fn check_uniqueness(&self, writes: &Writes, write_index: usize) -> Evaluation {
         let (name, _, Some(row)) = &writes[write_index] else { return Ok(()) };
         let table = &self.tables.tables[name];
-        for (index, (path, _)) in table.indexes.iter().filter(|(_, (_, is_unique))| *is_unique) {
+        for (index, Index { path, .. }) in table.indexes.iter().filter(|(_, index)| index.is_unique) {
             let Some(field) = parse_document(&row.value).remove(path) else { continue };
             let unwritten = (table.versions.keys())
                 .filter(|key| !writes.iter().any(|write| write.0 == *name && write.1 == **key))

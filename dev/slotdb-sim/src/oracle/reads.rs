@@ -9,6 +9,7 @@ use slotdb_format::model::{
 };
 use slotdb_format::time::Instant;
 
+use super::selection::{is_covered, select_rows};
 use super::{CheckResult, Oracle, fail, require};
 
 /// The documented 300 ms, as measured by the slowest simulated clock.
@@ -157,10 +158,17 @@ impl Oracle {
             let scan_whole_rows = |range: &KeyRange| {
                 self.evaluator.tables.scan_rows(table, index.as_ref(), range, response.position, unfolded)
             };
-            let scan =
-                |range: &KeyRange| Some(super::selection::select_rows(scan_whole_rows(range)?, selection.as_deref()));
+            let scan = |range: &KeyRange| Some(select_rows(scan_whole_rows(range)?, selection.as_deref()));
             // A page of an index can end once it has read the size limit in whole rows, and no earlier.
-            let mut read_rows = index.as_ref().and_then(|_| scan_whole_rows(range)).unwrap_or_default();
+            // An unfolded insert has no included fields, so its table's scans may read rows.
+            let position = response.position;
+            let mut read_rows = (index.as_ref())
+                .and_then(|name| self.evaluator.tables.find_table(table, position)?.find_index(name, position))
+                .filter(|index| {
+                    !is_covered(index, selection.as_deref()) || unfolded.iter().any(|row| row.table == *table)
+                })
+                .and_then(|_| scan_whole_rows(range))
+                .unwrap_or_default();
             let unread_rows = remaining.as_ref().and_then(scan_whole_rows).unwrap_or_default();
             read_rows.retain(|row| unread_rows.iter().all(|unread| unread.key != row.key));
             let mut parts = [rows.clone(), remaining.take().as_ref().and_then(scan).unwrap_or_default()];
@@ -353,4 +361,51 @@ pub(super) fn check_page_size(query: &Query, response: &ReadResponse) -> CheckRe
 
 fn get_row_bytes(row: &Row) -> usize {
     row.key.as_bytes().len() + row.value.as_bytes().len()
+}
+
+#[cfg(test)]
+mod tests {
+    use slotdb_format::model::{Key, ScanOutput, Selection};
+    use slotdb_format::time::Timestamp;
+
+    use super::*;
+    use crate::oracle::tables::{Index, Table};
+    use crate::workload::create_value;
+
+    /// Checks a page that selects `field` and ends after `row_count` of 6 rows of 1 MiB. The index includes `cents`.
+    fn check_short_page(field: &str, row_count: i64) -> CheckResult {
+        let (position, padding) = (Position(1), "p".repeat(1 << 20));
+        let create_row = |number: i64| {
+            let value = create_value([("cents", 1.0), ("event", number as f64), ("fee", 1.0), (&padding, 0.0)]);
+            Row { key: number.into(), value, version: position, expires_at: None }
+        };
+        let index = Index { path: "event".into(), is_unique: true, included_paths: vec!["cents".into()] };
+        let versions = (0..6).map(|number| (number.into(), [(position, Some(create_row(number)))].into())).collect();
+        let table = Table { indexes: [("event".into(), index)].into(), versions, ..Table::default() };
+        let mut oracle = Oracle::default();
+        oracle.evaluator.tables.tables.insert("refunds".into(), table);
+        oracle.evaluator.tables.times.push(Timestamp(1));
+
+        let selection = Selection { filters: Vec::new(), output: ScanOutput::Fields(vec![vec![field.to_owned()]]) };
+        let rows = select_rows((0..row_count).map(create_row).collect(), Some(&selection));
+        let remaining = Some(KeyRange { start: Key::from(row_count).as_bytes().clone(), ..KeyRange::all() });
+        let query = Query::Scan {
+            table: "refunds".into(),
+            index: Some("event".into()),
+            range: KeyRange::all(),
+            is_reverse: false,
+            limit: 100,
+            selection: Some(selection.into()),
+        };
+        let result = QueryResult::Page { rows, remaining };
+        oracle.check_snapshot(&query, &ReadResponse { position, time: Timestamp(1), result }, &[])
+    }
+
+    #[test]
+    fn page_of_an_index_may_be_short_only_after_it_has_read_the_size_limit_in_rows() {
+        assert!(check_short_page("fee", 4).is_ok());
+        assert!(check_short_page("fee", 3).is_err());
+        assert!(check_short_page("cents", 4).is_err(), "a scan of included fields reads no row");
+        assert!(check_short_page("cents", 6).is_ok());
+    }
 }

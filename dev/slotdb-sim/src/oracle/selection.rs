@@ -3,7 +3,20 @@
 use slotdb_format::model::{Condition, FieldFilter, Row, ScanOutput, Selection};
 
 use super::evaluator::find_failure;
+use super::tables::Index;
 use super::{encode_document, parse_document};
+
+/// Whether the entries of `index` have every field of `selection`, so that its scan reads no row.
+pub fn is_covered(index: &Index, selection: Option<&Selection>) -> bool {
+    let Some(Selection { filters, output }) = selection else { return false };
+    let is_stored = |path: &String| *path == index.path || index.included_paths.contains(path);
+    let covers_output = match output {
+        ScanOutput::Rows => false,
+        ScanOutput::Fields(paths) => paths.iter().all(|names| is_stored(&names[0])),
+        ScanOutput::Count => true,
+    };
+    !index.included_paths.is_empty() && covers_output && filters.iter().all(|filter| is_stored(&filter.path))
+}
 
 /// The rows that pass a field check for each filter, with the selected fields.
 pub fn select_rows(mut rows: Vec<Row>, selection: Option<&Selection>) -> Vec<Row> {

@@ -29,15 +29,21 @@ fn create_number_key(number: f64) -> Key {
     Decimal::try_from(number).expect("the workload's numbers are finite").into()
 }
 
+#[derive(Debug)]
+pub struct Index {
+    pub path: String,
+    pub is_unique: bool,
+    pub included_paths: Vec<String>,
+}
+
 #[derive(Debug, Default)]
 pub struct Table {
     pub is_direct: bool,
     pub created_at: Position,
     pub dropped_at: Option<Position>,
-    /// The indexed field and whether it is unique, by index name.
-    pub indexes: BTreeMap<Name, (String, bool)>,
+    pub indexes: BTreeMap<Name, Index>,
     /// Each with the position of its drop, oldest first.
-    pub dropped_indexes: Vec<(Position, Name, (String, bool))>,
+    pub dropped_indexes: Vec<(Position, Name, Index)>,
     /// `None` is a deletion.
     pub versions: BTreeMap<Key, BTreeMap<Position, Option<Row>>>,
 }
@@ -61,7 +67,7 @@ impl Table {
         FIRST_USER_KEYSPACE + self.created_at.0
     }
 
-    fn find_index(&self, name: &Name, position: Position) -> Option<&(String, bool)> {
+    pub fn find_index(&self, name: &Name, position: Position) -> Option<&Index> {
         let dropped =
             self.dropped_indexes.iter().find(|(dropped_at, other, _)| other == name && position < *dropped_at);
         dropped.map(|(.., index)| index).or(self.indexes.get(name))
@@ -169,7 +175,7 @@ impl Tables {
         let rows = keys.filter(|key| index.is_some() || range.contains(key));
         let rows: BTreeMap<&Key, Row> =
             rows.filter_map(|key| Some((key, self.get_merged_row(table_name, key, position, unfolded)?))).collect();
-        let Some((path, is_unique)) = index else { return Some(rows.into_values().collect()) };
+        let Some(Index { path, is_unique, .. }) = index else { return Some(rows.into_values().collect()) };
         let mut entries: Vec<(f64, Row)> =
             rows.into_values().filter_map(|row| Some((*parse_document(&row.value).get(path)?, row))).collect();
         // The sort is stable, so equal fields stay in the order of their row keys.
