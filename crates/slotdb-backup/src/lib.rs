@@ -9,6 +9,7 @@ mod inbox;
 mod increment;
 mod inventory;
 mod legacy_clock;
+mod legacy_inserts;
 mod log;
 mod log_goal;
 mod mirror;

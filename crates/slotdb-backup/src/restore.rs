@@ -18,6 +18,7 @@ use tokio::sync::OnceCell;
 use super::copy::{CopySummary, DatabaseCopy};
 use super::fallback::{find_readable_checkpoint, open_source};
 use super::inbox::read_inbox;
+use super::legacy_inserts::check_legacy_inserts;
 use super::restore_time::check_restore_time;
 use super::retry::CheckpointChoice;
 use super::scan::create_scanner;
@@ -122,6 +123,7 @@ pub(super) async fn write_state<'a, 'b: 'a>(
     // The error for a time after the end of the log takes precedence.
     if let Some(LogPoint::Time(time)) = point {
         check_restore_time(source, &newest, time).await?;
+        check_legacy_inserts(source, &newest, &record, time).await?;
     }
     let copy = start_copy.await?;
     copy.copy_tables(&record).await?;

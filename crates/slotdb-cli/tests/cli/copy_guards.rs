@@ -285,21 +285,3 @@ fn a_seal_that_fails_after_its_first_write_exits_with_4() {
     store.run_command(LIVE, &["seal", "--no-successor"]).expect_exit_code(0);
     store.run_command(LIVE, &["seal", "--successor", COPY]).expect_exit_code(1);
 }
-
-#[test]
-#[ignore = "expected to fail, but depends on timing"]
-fn known_issue_restore_by_time_omits_an_unlogged_insert_of_an_earlier_release() {
-    let store = Store::start();
-    let mut node = store.start_node(LIVE, "100");
-    run_client(&node, &["create-table", "orders", "--direct"]);
-    node.stop(Signal::TERM);
-    // A node of 0.3.0 acknowledges such an object.
-    store.write_inbox_object(1, "first", json!(1));
-    let time = chrono::DateTime::<chrono::Utc>::from(std::time::SystemTime::now());
-    // Log time is within 2 s of this clock.
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    let _node = store.start_node(LIVE, "100");
-    store.wait_for_fold();
-    store.run_command(LIVE, &["restore", "--to", COPY, "--time", &time.to_rfc3339()]).expect_exit_code(0);
-    assert_eq!(scan_values(&store.start_node(COPY, "100"), &["orders"]), json!([1]), "the restore lacks the insert");
-}

@@ -27,7 +27,7 @@ impl Catalog {
         self.iter_direct_keyspaces().next().is_some()
     }
 
-    pub(crate) fn iter_direct_keyspaces(&self) -> impl Iterator<Item = KeyspaceId> {
+    pub fn iter_direct_keyspaces(&self) -> impl Iterator<Item = KeyspaceId> {
         self.iter_tables().filter(|table| table.options.direct).map(|table| table.keyspace)
     }
 }
