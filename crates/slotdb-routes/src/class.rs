@@ -60,9 +60,10 @@ impl ClassState {
         self.get_detour_address().and_then(|address| self.peers.get(address)).unwrap_or(&self.direct).typical
     }
 
-    /// It is about twice the delay of the callers that hedge, so that they are first.
+    /// It is about twice the delay of the callers that hedge, so that they are first. The upper limit is for a median of
+    /// attempts that were in flight during a pause of this node.
     pub fn get_hedge_delay(&self) -> Duration {
-        (self.get_typical().unwrap_or(DEFAULT_INITIAL_LATENCY) * 4).max(MIN_HEDGE_DELAY * 2)
+        (self.get_typical().unwrap_or(DEFAULT_INITIAL_LATENCY) * 4).clamp(MIN_HEDGE_DELAY * 2, FAILURE_RETENTION)
     }
 
     /// All routes, best first. `peers` is in the node's order of preference.

@@ -84,15 +84,14 @@ impl RouteSelector {
         for (class, state) in &self.classes {
             access.is_degraded |= state.is_degraded(now);
             if class.bucket_id.is_none() && matches!(class.method, Method::Get | Method::List) {
-                let silence = state.silence.get_duration(now);
-                access.read_silence = access.read_silence.max(silence);
+                access.read_silence = access.read_silence.max(state.silence.get_observed_duration(now));
                 if class.method == Method::Get && &*class.directory == "tables" {
                     // Reads that are as slow as the latest answered one must not be refused.
-                    let latency = state.latest_latency;
+                    let (silence, latency) = (state.silence.get_duration(now), state.latest_latency);
                     access.table_silence = access.table_silence.max(silence.saturating_sub(latency * 2));
                 }
             } else if class.bucket_id.is_none() && class.method == Method::Put && state.silence.has_failure() {
-                access.write_silence = access.write_silence.max(state.silence.get_duration(now));
+                access.write_silence = access.write_silence.max(state.silence.get_observed_duration(now));
             }
         }
         access

@@ -56,4 +56,10 @@ impl Silence {
     pub fn get_duration(&self, now: Instant) -> Duration {
         if self.attempt_count > 1 && self.is_active(now) { now - self.started_at } else { Duration::ZERO }
     }
+
+    /// The part of [`Self::get_duration`] up to the end of the last attempt. Its caller may not need another.
+    pub fn get_observed_duration(&self, now: Instant) -> Duration {
+        let idle_duration = if self.running_count == 0 { now - self.ended_at } else { Duration::ZERO };
+        self.get_duration(now).saturating_sub(idle_duration)
+    }
 }

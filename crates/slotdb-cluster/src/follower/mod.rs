@@ -61,6 +61,8 @@ pub(super) struct Follower {
     search: Option<Search>,
     /// Until this time, this node's own requests have failed too recently to replace a leader whose requests fail.
     pub store_trusted_at: Instant,
+    /// Until this time it replaces no leader whose log advances, since it was blocked itself when it led.
+    pub blocked_until: Instant,
     /// The link of the session in which this node has reported that it lacks the store.
     store_loss_link: Option<PeerLink>,
     relay: Relay,
@@ -88,6 +90,7 @@ impl Follower {
             rank_unverified_until: now,
             search: Some(search),
             store_trusted_at: now,
+            blocked_until: now,
             store_loss_link: None,
             relay: Relay::default(),
             rounds: Rounds::default(),

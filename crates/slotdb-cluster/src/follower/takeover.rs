@@ -81,7 +81,7 @@ impl Follower {
     fn has_leader_lost_store(&self, now: Instant, timeouts: &Timeouts) -> bool {
         let Some(LeaderSession { heartbeat, .. }) = &self.session else { return false };
         let turn = timeouts.get_takeover_timeout() * self.get_rank().unwrap_or(1);
-        let is_blocked = heartbeat.is_blocked && self.get_rank() == Some(0);
+        let is_blocked = heartbeat.is_blocked && self.get_rank() == Some(0) && now >= self.blocked_until;
         !heartbeat.has_peer_route
             && (is_blocked || heartbeat.stall >= timeouts.get_commit_timeout() * 2 + turn)
             && now >= self.store_trusted_at + turn

@@ -21,6 +21,8 @@ pub(crate) struct OwnAccess {
     pub resumed_at: Instant,
     /// See [`crate::follower::Follower::store_trusted_at`].
     trusted_at: Instant,
+    /// See [`crate::follower::Follower::blocked_until`].
+    blocked_until: Instant,
     /// When the node last had a peer that could send its requests.
     peer_usable_at: Instant,
     is_store_lost: bool,
@@ -109,10 +111,14 @@ impl Node {
         // A new candidate has no members yet.
         let is_new = matches!(&self.role, Role::Leader(leader) if now - leader.get_start_time() < self.timeouts.get_store_timeout());
         let is_blocked = is_class_lost && !routes.has_peer_route && !is_new;
-        if is_blocked && matches!(self.role, Role::Leader(_)) {
+        if is_blocked && let Role::Leader(leader) = &self.role {
             // As a follower it may not send the requests that fail, and they may fail for its successor too.
-            access.trusted_at = now + MIN_TENURE;
-        } else if routes.silence >= self.timeouts.get_store_timeout() {
+            access.blocked_until = now + MIN_TENURE;
+            if leader.get_store_wait(now) >= self.timeouts.get_commit_timeout() {
+                access.trusted_at = access.blocked_until;
+            }
+        }
+        if routes.silence >= self.timeouts.get_store_timeout() {
             access.trusted_at = access.trusted_at.max(now + self.timeouts.get_commit_timeout());
         }
         // A leader refuses writes instead. A follower behind a slow checkpoint must keep applying.
@@ -123,7 +129,7 @@ impl Node {
         match &mut self.role {
             Role::Follower(follower) => {
                 follower.report_store_loss(access.is_unfit() || self.is_drained, &mut self.effects);
-                follower.store_trusted_at = access.trusted_at;
+                (follower.store_trusted_at, follower.blocked_until) = (access.trusted_at, access.blocked_until);
             }
             Role::Leader(leader) => (leader.has_peer_route, leader.is_blocked) = (routes.has_peer_route, is_blocked),
             Role::Stopped => {}

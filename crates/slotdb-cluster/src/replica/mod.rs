@@ -315,6 +315,8 @@ impl Replica {
                 self.backlog.pop();
             }
             effects.push(Output::Release(self.state.install_checkpoint(checkpoint)));
+            // A checkpoint may take only some of the requested layers, and the others must not wait for a new one.
+            self.requested_position = cursor.head.position;
         }
         false
     }

@@ -52,3 +52,24 @@ fn outage_of_every_route_ends_a_detour() {
     (21..70).for_each(|tenth| _ = run_read(&mut selector, Instant(tenth * 100_000), 20, |_| Outcome::Failed));
     assert!(!has_detour(&selector));
 }
+
+#[test]
+fn class_that_is_no_longer_sent_stops_counting_as_silent() {
+    let mut selector = create_selector();
+    run_read(&mut selector, Instant(0), 0, |_| Outcome::Failed);
+    let later = Instant(3_000_000);
+    assert_eq!(selector.get_access(later).read_silence, LATENCY);
+    run_read(&mut selector, later, 0, |_| Outcome::Failed);
+    assert_eq!(selector.get_access(later + LATENCY).read_silence, later + LATENCY - Instant(0));
+}
+
+#[test]
+fn reads_that_span_a_pause_of_the_node_do_not_prevent_repeats() {
+    let (mut selector, resumed_at) = (create_selector(), Instant(60_000_000));
+    let operation = ProxyOperation::Get { path: "floor".to_owned(), range: None };
+    let request = RequestInfo::new(&ProxyRequest { bucket_id: None, is_bulk: false, operation });
+    for attempt in [(); 4].map(|()| selector.start_attempt(Instant(0), &request)) {
+        selector.finish_attempt(resumed_at, (&request, &attempt), Some((Outcome::Answered, resumed_at)));
+    }
+    assert!(selector.get_hedge_delay(&request) <= FAILURE_RETENTION + request.get_transfer_time());
+}

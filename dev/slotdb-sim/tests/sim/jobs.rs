@@ -3,14 +3,18 @@
 use std::time::Duration;
 
 use slotdb_checkpoint::JobConfig;
+use slotdb_client::Request;
+use slotdb_format::model::MutationKind;
 use slotdb_format::planted_bugs::{PlantedBug, set_planted_bug};
 use slotdb_format::wire::NodeRole;
 use slotdb_sim::oracle::{CheckResult, Property};
 use slotdb_sim::process::ClientSettings;
 use slotdb_sim::simulation::{Fault, NodeFault, RunReport, Scenario, Simulation, Target, run_scenario};
+use slotdb_sim::workload::{ORDERS, create_mutation, create_schema, create_transaction, create_value};
 
 use crate::failover::SECOND;
 use crate::planted_bugs::assert_caught;
+use crate::seed_runner::check_seeds;
 
 const NODE_COUNT: usize = 5;
 
@@ -127,4 +131,39 @@ fn a_slow_worker_does_not_stall_checkpoints() {
     let stalling_count = count_followers_that_stall_checkpoints();
     set_planted_bug(None);
     assert!(stalling_count > 1, "no worker's fault has hit a job");
+}
+
+/// Each row fills a table, and the rows of all numbers interleave, so a compaction takes several steps.
+fn create_large_orders(number: i64) -> Vec<Request> {
+    let value = create_value([("cart", 0.0), ("paid", 0.0), (&"p".repeat(1500), 0.0)]);
+    let put = MutationKind::Put { value, ttl_ms: None };
+    let mutations = (1..=3).map(|part| create_mutation(ORDERS, part * 100_000 + number, put.clone()));
+    vec![create_transaction(Vec::new(), mutations.collect())]
+}
+
+/// No checkpoint is stored for 4 s, so about 40 jobs wait, and the tree has room for 8. No write follows them.
+fn measure_backlog_of_jobs(seed: u64) -> Duration {
+    let mut scenario = Scenario { put_latency_ms: 8, clients: Vec::new(), ..create_scenario(seed) };
+    for node in &mut scenario.nodes {
+        let tree = &mut node.engine.tree;
+        (tree.max_run_count, tree.merge_width, tree.step_bytes) = (8, 2, 3 * tree.table_bytes);
+    }
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("PUT checkpoints")));
+    for number in 0..40 {
+        simulation.run_scripts(0..1, |_| create_large_orders(number)).unwrap();
+        simulation.run_for(SECOND / 10).unwrap();
+    }
+    simulation.inject_fault(Fault::ReconnectStore);
+    let (started_at, position) = (simulation.get_time(), simulation.get_oracle().get_position());
+    while simulation.get_oracle().get_checkpoint_position() < position {
+        simulation.run_for(SECOND / 10).unwrap();
+    }
+    simulation.get_time() - started_at
+}
+
+#[test]
+fn checkpoints_follow_each_other_while_finished_jobs_wait() {
+    check_seeds(0..8, measure_backlog_of_jobs, |duration| *duration < 5 * SECOND);
 }

@@ -276,3 +276,19 @@ fn follower_leaves_a_leader_that_its_log_shows_to_be_replaced() {
     };
     check_seeds(0..8, run_seed, |duration| *duration < 2 * SECOND);
 }
+
+/// No node has a peer for its requests, as beside release 0.4.0.
+#[test]
+fn leader_that_was_replaced_for_its_listings_replaces_a_successor_without_the_store() {
+    let run_seed = |seed| {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 2));
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::RefuseRequests));
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::FailRequests("LIST")));
+        simulation.run_for(6 * SECOND).unwrap();
+        assert_eq!(simulation.list_nodes(NodeRole::Leader), [1 - leader_index]);
+        simulation.inject_fault(Fault::ReconnectStore);
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::DisconnectStore));
+        simulation.measure_write(leader_index).unwrap_or(Duration::MAX)
+    };
+    check_seeds(0..8, run_seed, |duration| *duration < 4 * SECOND);
+}

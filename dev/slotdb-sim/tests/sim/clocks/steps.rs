@@ -152,3 +152,22 @@ fn constant_skews_of_two_machines_add_no_entries_to_an_idle_log() {
     let entry_count = simulation.get_oracle().get_position().0 - position.0;
     assert!(entry_count <= 1, "entry_count is {entry_count}");
 }
+
+/// The read arrives as the follower resumes, before any message that could show the pause.
+#[test]
+#[should_panic(expected = "Freshness")]
+fn known_issue_hidden_pause_serves_a_local_read_beyond_its_staleness_bound() {
+    let mut simulation = Simulation::new(Scenario::new_healthy(0, 3));
+    simulation.run_scripts(0..3, |_| create_schema()).unwrap();
+    simulation.run_for(3 * SECOND).unwrap();
+    let [leader_index, follower_index] =
+        [NodeRole::Leader, NodeRole::Follower].map(|role| simulation.list_nodes(role)[0]);
+    let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
+    for fault in [partition, NodeFault::Suspend { duration: 5 * SECOND, stops_monotonic_clock: true }] {
+        simulation.inject_fault(Fault::Node(Target::Node(follower_index), fault));
+    }
+    let resumed_at = simulation.get_time() + 5 * SECOND;
+    simulation.measure_write(leader_index).unwrap();
+    simulation.run_for(resumed_at - simulation.get_time()).unwrap();
+    simulation.run_scripts([follower_index], |_| vec![read_hold(Consistency::Local)]).unwrap();
+}
