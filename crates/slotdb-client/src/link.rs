@@ -1,7 +1,8 @@
 //! The connection that gets the client's requests: which node it goes to, and when it moves to the next.
 //!
 //! The given nodes are tried in a cyclic order that is random for each client. A round is one failure on
-//! every node; each round without a served request doubles the timeouts and the backoff.
+//! every node; each round without a served request doubles the connect timeout and the backoff. Each failure doubles
+//! the ping timeout, since the next node has just answered a handshake, and is busy with the failed node's clients.
 
 use std::time::Duration;
 
@@ -228,11 +229,11 @@ impl Link {
     }
 
     pub fn get_connect_timeout(&self) -> Duration {
-        self.scale_timeout(CONNECT_TIMEOUT, MAX_CONNECT_TIMEOUT)
+        self.scale_timeout(CONNECT_TIMEOUT, MAX_CONNECT_TIMEOUT, self.get_round_count())
     }
 
     pub fn get_ping_timeout(&self) -> Duration {
-        self.scale_timeout(PING_TIMEOUT, MAX_PING_TIMEOUT)
+        self.scale_timeout(PING_TIMEOUT, MAX_PING_TIMEOUT, self.failure_count)
     }
 
     pub fn handle_served(&mut self) {
@@ -305,9 +306,9 @@ impl Link {
         }
     }
 
-    fn scale_timeout(&self, timeout: Duration, max_timeout: Duration) -> Duration {
+    fn scale_timeout(&self, timeout: Duration, max_timeout: Duration, doubling_count: usize) -> Duration {
         let has_alternative = self.get_node_count() > 1 || self.learned_count > 0;
-        let factor = if has_alternative { 2u32.saturating_pow(self.get_round_count() as u32) } else { u32::MAX };
+        let factor = if has_alternative { 2u32.saturating_pow(doubling_count as u32) } else { u32::MAX };
         timeout.saturating_mul(factor).min(max_timeout)
     }
 

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use slotdb_format::latency::LatencyEstimator;
 use slotdb_format::time::Instant;
 
 use super::link::MAX_PING_TIMEOUT;
@@ -15,6 +14,8 @@ const PING_DELAY: Duration = Duration::from_millis(50);
 /// A bulk write that waits for a segment takes longer than `PING_DELAY`, and a ping would double its packets.
 /// The silence may therefore last somewhat longer than such writes do, up to this multiple.
 const MAX_PING_DELAY_FACTOR: u32 = 4;
+/// Pings are rare, so a late pong is forgotten by time: after this multiple of its delay.
+const PONG_DELAY_RETENTION_FACTOR: u32 = 16;
 /// A timer that fires later than this shows that the client was stalled.
 const STALL_THRESHOLD: Duration = Duration::from_millis(20);
 /// Requests of at least this size get time to upload, at 10 MB/s.
@@ -29,8 +30,8 @@ pub(super) struct Liveness {
     ping_time: Option<Instant>,
     /// The shortest handshake or ping of this connection.
     round_trip: Duration,
-    /// Of the pings. A node that answers them late is busy, and moving its clients would add to its work.
-    ping_latency: LatencyEstimator,
+    /// When every late pong is forgotten. A node that answers late is busy, and moving its clients would add to its work.
+    busy_until: Instant,
     /// When the large requests sent so far should have reached the node.
     upload_end: Instant,
     /// When the first and the latest part of a message crossed the connection, in either direction, since a request
@@ -53,7 +54,7 @@ impl Liveness {
             is_ping_queued: false,
             ping_time: None,
             round_trip: handshake_duration,
-            ping_latency: LatencyEstimator::new(Duration::ZERO),
+            busy_until: Instant::default(),
             upload_end,
             transfer_times: None,
         }
@@ -95,7 +96,8 @@ impl Liveness {
         if self.transfer_times.is_none() {
             self.round_trip = self.round_trip.min(latest_round_trip);
         }
-        self.ping_latency.record_sample(latest_round_trip.saturating_sub(self.round_trip));
+        let delay = latest_round_trip.saturating_sub(self.round_trip).min(MAX_PING_TIMEOUT);
+        self.busy_until = self.busy_until.max(now + delay * PONG_DELAY_RETENTION_FACTOR);
         Some(PING_DELAY + latest_round_trip)
     }
 
@@ -118,8 +120,7 @@ impl Liveness {
             PingState::Waiting { .. } => {
                 self.is_ping_queued = true;
                 self.ping_time.get_or_insert(now);
-                let queueing =
-                    if self.ping_latency.has_samples() { self.ping_latency.get_high() } else { Duration::ZERO };
+                let queueing = (self.busy_until - now) / PONG_DELAY_RETENTION_FACTOR;
                 let deadline = now.max(self.upload_end) + ping_timeout.max(queueing * 2) + self.round_trip * 2;
                 self.ping_state = PingState::Pinged { deadline, is_extended: false };
             }

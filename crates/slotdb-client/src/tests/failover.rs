@@ -53,6 +53,39 @@ fn node_that_answers_pings_late_gets_more_time() {
 }
 
 #[test]
+fn one_late_pong_does_not_delay_a_later_failover() {
+    let mut scenario = Scenario::new();
+    let (started, _) = scenario.send_transaction();
+    scenario.advance_ms(50 + 45);
+    scenario.respond(ClientResponse::Pong);
+    scenario.commit_intent(started, 1);
+    scenario.advance_ms(1000);
+    scenario.send_transaction();
+    scenario.advance_ms(100);
+    assert_eq!(scenario.node_indexes.len(), 2);
+}
+
+#[test]
+fn each_further_node_gets_twice_the_ping_timeout_until_one_serves_a_request() {
+    let mut scenario = Scenario::with_config(7, 12, ClientLimits::default());
+    let (started, _) = scenario.send_transaction();
+    let measure_stay_ms = |scenario: &mut Scenario| {
+        let connection_count = scenario.node_indexes.len();
+        scenario.take_messages();
+        let has_left = |_: &u64| {
+            scenario.advance_ms(1);
+            scenario.node_indexes.len() > connection_count
+        };
+        (1..1000).find(has_left)
+    };
+    assert_eq!([(); 3].map(|()| measure_stay_ms(&mut scenario)), [100, 150, 250].map(Some));
+    scenario.take_messages();
+    scenario.commit_intent(started, 1);
+    scenario.send_transaction();
+    assert_eq!(measure_stay_ms(&mut scenario), Some(100));
+}
+
+#[test]
 fn stall_of_the_client_is_not_counted() {
     for stall_start_ms in [10, 60] {
         let mut scenario = Scenario::new();
