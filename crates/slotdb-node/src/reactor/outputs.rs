@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use slotdb_cluster::wire::PeerMessage;
 use slotdb_cluster::{CloseCause, DecodeJob, Input, Node, OperationId, Output, PeerLink};
 use slotdb_format::collections::HashMap;
@@ -18,6 +20,9 @@ use crate::inputs::Event;
 use crate::reads::start_reads;
 use crate::segments::Segments;
 use crate::watches::WatchThread;
+
+/// A takeover starts hundreds of requests at once, and a task for each would take 6 to 16 ms of the node's thread.
+const MAX_STORE_TASKS_PER_STEP: usize = 16;
 
 pub struct Outputs {
     context: Arc<Context>,
@@ -62,7 +67,7 @@ impl Outputs {
         // First, so that the view has the position of every verdict and shares no released memory.
         self.context.reads.publish_view(node.get_read_view());
         self.checkpoints.service.record_position(node.get_log_head().position);
-        let mut reads = Vec::new();
+        let (mut reads, mut store_requests) = (Vec::new(), Vec::new());
         while let Some(output) = node.poll_output() {
             match output {
                 Output::Respond { connection_id, response } => self.responses.push(connection_id, response),
@@ -80,7 +85,7 @@ impl Outputs {
                     request: StoreRequest::Put { name: ObjectName::Segment(name), mut chunks, .. },
                 } => self.segments.start_put(operation_id, name, chunks.pop().expect("a segment is one chunk")),
                 Output::BuildSegment(job) => self.segments.start_job(job),
-                Output::Store { operation_id, request } => self.start_store_request(operation_id, request),
+                Output::Store { operation_id, request } => store_requests.push((operation_id, request)),
                 Output::Load { operation_id, request } => self.start_load(operation_id, request),
                 Output::StartScheduler { operation_id, scheduler } => {
                     self.scheduler = Some(SchedulerThread::start(&self.context, operation_id, scheduler));
@@ -113,6 +118,7 @@ impl Outputs {
                 Output::Stopped(result) => self.context.stop(result.map_err(Into::into)),
             }
         }
+        self.start_store_requests(store_requests);
         self.responses.flush();
         if !reads.is_empty() {
             start_reads(&self.context, reads);
@@ -129,13 +135,18 @@ impl Outputs {
         }
     }
 
-    fn start_store_request(&self, operation_id: OperationId, request: StoreRequest) {
-        let context = self.context.clone();
-        let task = self.context.output_tasks.track_future(async move {
-            let response = context.statistics.store_requests.execute_request(&context.zonal.buckets, request).await;
-            context.inputs.push_completion(Event::Input(Input::Store { operation_id, response }));
-        });
-        self.context.spawn_essential_task(&self.context.runtimes.commit, "store request", task);
+    /// Consecutive requests share a task, so they start in about their order.
+    fn start_store_requests(&self, requests: Vec<(OperationId, StoreRequest)>) {
+        let group_size = requests.len().div_ceil(MAX_STORE_TASKS_PER_STEP);
+        let mut requests = requests.into_iter();
+        while requests.len() > 0 {
+            let (context, group) = (self.context.clone(), Vec::from_iter(requests.by_ref().take(group_size)));
+            let task = self.context.output_tasks.track_future(async move {
+                let run_request = |(operation_id, request)| execute_store_request(&context, operation_id, request);
+                FuturesUnordered::from_iter(group.into_iter().map(run_request)).count().await;
+            });
+            self.context.spawn_essential_task(&self.context.runtimes.commit, "store request", task);
+        }
     }
 
     fn start_decoding(&self, job: DecodeJob) {
@@ -157,6 +168,11 @@ impl Outputs {
             context.inputs.push_completion(Event::Input(Input::Loaded { operation_id, result }));
         });
     }
+}
+
+async fn execute_store_request(context: &Context, operation_id: OperationId, request: StoreRequest) {
+    let response = context.statistics.store_requests.execute_request(&context.zonal.buckets, request).await;
+    context.inputs.push_completion(Event::Input(Input::Store { operation_id, response }));
 }
 
 impl Drop for Outputs {
