@@ -15,7 +15,7 @@ use crate::replica::Replica;
 use crate::wire::{AccessReport, CreditGrant, Heartbeat, LINK_TIMEOUT, PeerMessage, STANDBY_COUNT};
 use crate::{Output, PeerLink};
 
-/// A follower loses its rank when its ping is overdue by this many tolerances, and its subscribers by half as many.
+/// A follower loses its rank when its ping is overdue by this many tolerances, and its subscribers after one.
 const RANK_TOLERANCE_FACTOR: u32 = 4;
 /// Checkpoint duty moves on if it produces nothing for this long, or its node lags by this much.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -36,6 +36,7 @@ struct FollowerLink {
     link_delay: LinkDelay,
     /// In its latest heartbeat.
     sent_rank: Option<u32>,
+    answered_ping_sent_at: Instant,
     is_store_lost: bool,
     /// It has failed at checkpoint duty in this round, which ends when the leader fails too or the holder leaves.
     has_failed_duty: bool,
@@ -175,6 +176,7 @@ impl Followers {
                 delivery,
                 link_delay: LinkDelay::default(),
                 sent_rank: None,
+                answered_ping_sent_at: Instant(0),
                 is_store_lost: false,
                 has_failed_duty: false,
             };
@@ -236,7 +238,7 @@ impl Followers {
             return Vec::new();
         }
         let relays = direct.filter(|follower| follower.delivery.relay.is_none());
-        let is_live = |relay: &FollowerLink| !self.is_overdue(now, relay, RANK_TOLERANCE_FACTOR / 2);
+        let is_live = |relay: &FollowerLink| !self.is_overdue(now, relay, 1);
         let has_live_relay = relays.clone().any(is_live);
         // If every ping is late, the leader is the slow one, and streaming to all would slow it further.
         let live_relays = relays.filter(|relay| is_live(relay) || !has_live_relay);
@@ -246,6 +248,23 @@ impl Followers {
             is_busy: relay.delivery.is_lagging(now) || self.checkpointer == Some(relay.link),
         };
         live_relays.map(create_candidate).collect()
+    }
+
+    /// The subscribers of a failed relay get the stream from the leader until their next ping, from the position of
+    /// their last one. Returns the link of each with the time of that ping, which must be answered again to tell it.
+    pub fn bypass_failed_relays(&mut self, now: Instant) -> Vec<(PeerLink, Instant)> {
+        let direct = self.links.iter().filter(|follower| follower.delivery.relay.is_none());
+        let live = direct.filter(|relay| !self.is_overdue(now, relay, 1));
+        let is_failed = |link: &PeerLink| live.clone().all(|relay| relay.link != *link);
+        let relay_links = self.links.iter().filter_map(|follower| follower.delivery.relay);
+        // As in `list_relay_candidates`, no relay has failed if all are late.
+        let failed_links: Vec<_> =
+            relay_links.filter(|link| is_failed(link) && live.clone().next().is_some()).collect();
+        let bypass_relay = |follower: &mut FollowerLink| {
+            follower.delivery.relay.take_if(|link| failed_links.contains(link))?;
+            Some((follower.link, follower.answered_ping_sent_at))
+        };
+        self.links.iter_mut().filter_map(bypass_relay).collect()
     }
 
     /// The newest followers are the ones that outlast a replacement of nodes.
@@ -295,7 +314,7 @@ impl Followers {
         self.links
             .iter_mut()
             .filter(|follower| follower.link == link)
-            .for_each(|follower| follower.sent_rank = Some(rank));
+            .for_each(|follower| (follower.sent_rank, follower.answered_ping_sent_at) = (Some(rank), ping_sent_at));
     }
 
     /// Sends each follower the committed batches in memory that it lacks. It reads older ones from the bucket.

@@ -432,6 +432,11 @@ impl Leader {
         let LeaderContext { now: Now { instant: now, .. }, replica, clock, timeouts, effects } = context;
         self.epoch.run_due_work(now, replica, &mut self.scheduler)?;
         self.followers.run_due_work(now, timeouts, replica, effects);
+        for ping in self.followers.bypass_failed_relays(now) {
+            let progress = self.get_progress(now);
+            self.followers.stream_batches(replica, progress, effects);
+            self.followers.send_heartbeat(now, ping, &self.config.address, progress, timeouts, effects);
+        }
         self.resume_record.run_due_work(now, replica.get_cursor().resume_slot, timeouts, effects);
         self.renew_lease(now, &replica.get_cursor(), clock, timeouts, effects);
         self.update_log_time(now, clock, replica);

@@ -93,6 +93,24 @@ fn followers_of_a_paused_relay_move_to_another() {
     }
 }
 
+/// The leader notices the failure within the relay's ping interval plus the tolerance, which is 94 ms, and at its
+/// next tick. A commit takes up to 80 ms.
+#[test]
+fn failed_relay_delays_the_writes_of_other_nodes_only_until_its_ping_is_overdue() {
+    let measure_slowest_write = |seed| {
+        let mut simulation = Simulation::new(Scenario::new_healthy(seed, 12));
+        simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+        simulation.run_for(3 * SECOND).unwrap();
+        let paused_index = simulation.list_nodes(NodeRole::Follower)[seed as usize % 11];
+        simulation.inject_fault(Fault::Node(Target::Node(paused_index), NodeFault::Pause(60 * SECOND)));
+        let start = simulation.get_time();
+        let node_indexes = (0..12).filter(|index| *index != paused_index);
+        simulation.run_scripts(node_indexes, |index| vec![create_order(index as i64, 0, Route::Log)]).unwrap();
+        simulation.get_time() - start
+    };
+    check_seeds(0..44, measure_slowest_write, |duration| duration.as_millis() <= 200);
+}
+
 #[test]
 fn submissions_that_a_relay_drops_are_sent_again_at_once() {
     for (seed, heal_delay_ms) in (0..4).flat_map(|seed| [(seed, 0), (seed, 20)]) {
