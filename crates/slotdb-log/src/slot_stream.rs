@@ -72,6 +72,8 @@ pub(crate) struct SlotStream {
     pacer: Pacer,
     hedges: HedgeLimiter,
     claim_slot: SlotNumber,
+    /// The claim's first hedge has the short delay of its later ones.
+    pub is_claim_hedged_early: bool,
     next_slot: SlotNumber,
     highest_landed: SlotNumber,
     missing_slots: BTreeMap<SlotNumber, MissingSlot>,
@@ -89,6 +91,7 @@ impl SlotStream {
             pacer: Pacer::new(policy),
             hedges: HedgeLimiter::default(),
             claim_slot,
+            is_claim_hedged_early: false,
             next_slot: claim_slot,
             highest_landed: claim_slot,
             missing_slots: BTreeMap::new(),
@@ -237,8 +240,9 @@ impl SlotStream {
         if let Some((slot_number, _)) = due_slot {
             let outage_interval = self.get_outage_interval();
             let missing = self.missing_slots.get_mut(&slot_number).expect("a due slot is missing");
-            let is_repeated_claim = slot_number == self.claim_slot && missing.retry != Backoff::default();
-            let hedge_delay = self.pacer.get_hedge_delay() / if is_repeated_claim { CLAIM_HEDGE_DIVISOR } else { 1 };
+            let is_hedged_early =
+                slot_number == self.claim_slot && (self.is_claim_hedged_early || missing.retry != Backoff::default());
+            let hedge_delay = self.pacer.get_hedge_delay() / if is_hedged_early { CLAIM_HEDGE_DIVISOR } else { 1 };
             if missing.retry != Backoff::default() {
                 missing.is_retried = true;
                 self.pacer.record_retry(now);

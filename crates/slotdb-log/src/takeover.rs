@@ -42,9 +42,9 @@ pub(crate) fn get_max_concurrent_slots(window: u32) -> usize {
 }
 
 /// How many requests overlap in a takeover from a leader with `window` and `in_flight_count` slots in flight: a fence
-/// and a GET for each of those, as many new slots, a window of fences, the GETs ahead and the claim.
+/// and a GET for each of those, as many new slots and duplicates, a window of fences, the GETs ahead and the claim.
 pub fn get_takeover_request_count(window: u32, in_flight_count: u64) -> usize {
-    (3 * in_flight_count.min(window.into()) + u64::from(window) + get_read_ahead(window) + 1) as usize
+    (4 * in_flight_count.min(window.into()) + u64::from(window) + get_read_ahead(window) + 1) as usize
 }
 
 /// How many slots past the old leader's last known one are read beside their fences.
@@ -57,6 +57,8 @@ pub enum TakeoverTag {
     Fence(SlotNumber),
     /// A hedge or a retry of the slot's first PUT.
     RepeatedFence(SlotNumber),
+    /// A second PUT beside the first, which shortens the wait for the slowest fence.
+    DuplicateFence(SlotNumber),
     /// A read beside the fence, for a slot that may exist.
     SpeculativeRead(SlotNumber),
     /// A read after the fence failed.
@@ -72,6 +74,11 @@ pub enum TakeoverTag {
         check: FloorCheck,
         end_slot: SlotNumber,
     },
+}
+
+fn create_fence(slot_number: SlotNumber) -> StoreRequest {
+    let name = ObjectName::Slot(slot_number);
+    StoreRequest::Put { name, chunks: Slot::Fence.encode(), condition: PutCondition::CreateOnly }
 }
 
 fn create_read_tag(slot_number: SlotNumber, is_speculative: bool) -> TakeoverTag {
@@ -115,6 +122,8 @@ pub struct Takeover {
     pub(crate) pass_slot_count: Option<NonZeroU64>,
     /// This slot and the higher ones are read, and not fenced.
     pub(crate) fence_limit: Option<SlotNumber>,
+    /// How many of the first fences are still to be sent twice.
+    pub(crate) duplicate_count: usize,
     pass: UnverifiedSlots,
     /// `Some` while the floor check after a pass runs.
     pass_floor_read: Option<Backoff>,
@@ -147,6 +156,7 @@ impl Takeover {
             announced: AnnouncedSlots::default(),
             pass_slot_count: None,
             fence_limit: None,
+            duplicate_count: 0,
             pass: UnverifiedSlots::default(),
             pass_floor_read: None,
             unknown_slots: BTreeMap::new(),
@@ -275,9 +285,10 @@ impl Takeover {
             if unknown.start_request(now, delays) == SlotRequest::Read {
                 return Some(self.create_read(slot_number, false));
             }
-            let name = ObjectName::Slot(slot_number);
-            let request = StoreRequest::Put { name, chunks: Slot::Fence.encode(), condition: PutCondition::CreateOnly };
-            return Some((create_tag(slot_number), request));
+            return Some((create_tag(slot_number), create_fence(slot_number)));
+        }
+        if let Some(slot_number) = self.poll_duplicate() {
+            return Some((TakeoverTag::DuplicateFence(slot_number), create_fence(slot_number)));
         }
         if let Some(request) = self.poll_pass_floor_read(now, tail) {
             return Some(request);
@@ -294,6 +305,17 @@ impl Takeover {
             self.queued_reads.extend(std::iter::repeat_n(read, copy_count));
         }
         self.queued_reads.pop_front()
+    }
+
+    /// Duplicates follow all first PUTs, so that a limit of the request rate refuses only them. The old leader's PUT
+    /// is the duplicate for a slot that it has started.
+    fn poll_duplicate(&mut self) -> Option<SlotNumber> {
+        let mut unstarted_slots = self.unknown_slots.range_mut(self.started_below..).rev();
+        let (&slot_number, unknown) =
+            (self.duplicate_count > 0).then(|| unstarted_slots.find(|(_, unknown)| unknown.may_duplicate()))??;
+        self.duplicate_count -= 1;
+        unknown.start_duplicate();
+        Some(slot_number)
     }
 
     /// A pass ends when its slots are known and their batches applied, and another slot is left.
@@ -491,7 +513,9 @@ impl Takeover {
                 self.overtaking_hedge_count += usize::from(is_first_response && response == StoreResponse::Done);
                 self.handle_put(now, tail, (slot_number, Arc::new(Slot::Fence)), &response)
             }
-            (TakeoverTag::Fence(slot_number), response) => {
+            // A store that limits the writes of a key refuses every duplicate, which says nothing about the first PUT.
+            (TakeoverTag::DuplicateFence(_), StoreResponse::Failed) => {}
+            (TakeoverTag::Fence(slot_number) | TakeoverTag::DuplicateFence(slot_number), response) => {
                 self.handle_put(now, tail, (slot_number, Arc::new(Slot::Fence)), &response)
             }
             (

@@ -73,7 +73,9 @@ pub(crate) struct UnknownSlot {
     needs_read: bool,
     pub has_put_failed: bool,
     pub was_missing: bool,
+    /// Without a duplicate, for which no retry waits.
     unanswered_put_count: u32,
+    is_duplicated: bool,
 }
 
 impl UnknownSlot {
@@ -104,6 +106,14 @@ impl UnknownSlot {
     /// Whether the first PUT is neither answered nor hedged.
     pub fn is_first_put_pending(&self) -> bool {
         self.first_sent_at.is_some()
+    }
+
+    pub fn may_duplicate(&self) -> bool {
+        self.is_first_put_pending() && !self.is_duplicated
+    }
+
+    pub fn start_duplicate(&mut self) {
+        self.is_duplicated = true;
     }
 
     /// Returns what the caller must send now.

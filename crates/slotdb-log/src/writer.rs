@@ -113,6 +113,11 @@ impl LogWriter {
             .map(|claim| &claim.slot)
     }
 
+    /// Call it before the claim's first PUT.
+    pub(crate) fn hedge_claim_early(&mut self) {
+        self.stream.is_claim_hedged_early = true;
+    }
+
     /// Call it when the claim is known to be valid.
     pub(crate) fn activate(&mut self) {
         self.early_slots = Vec::new();

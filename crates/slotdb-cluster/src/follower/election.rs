@@ -22,6 +22,8 @@ pub(crate) struct TakeoverPlan {
     pub is_leader_alive: bool,
     /// The hedge delay of the old leader's PUTs, if this node has followed one.
     pub put_latency: Option<Duration>,
+    /// The old leader's rate of slots has shown that the store can take each fence twice.
+    pub has_spare_capacity: bool,
 }
 
 /// The leader that this node follows or last followed, and its own position in that leader's order of succession.

@@ -9,6 +9,7 @@ use slotdb_format::write_stage::WriteStage;
 use super::Follower;
 use super::election::Succession;
 use super::session::LeaderSession;
+use super::slot_rate::SlotRate;
 use crate::election::timeouts::Timeouts;
 use crate::node::effects::Effects;
 use crate::node::io::{Output, PeerLink};
@@ -212,6 +213,7 @@ impl Follower {
             return None;
         }
         if !is_same_link {
+            self.slot_rate = SlotRate::default();
             tracing::info!(leader_address, silence = ?(now - self.silence_started_at), rank = heartbeat.rank, "following");
             // A leader that had stopped has no open link.
             if !is_same_leader && self.session.is_some() {
@@ -225,6 +227,7 @@ impl Follower {
         effects.push(Output::RecordStage(WriteStage::LeaderRoundTrip.create_sample(now - heartbeat.ping_sent_at)));
         timeouts.set_put_latency(heartbeat.put_latency);
         if let Some(cursor) = heartbeat.cursor {
+            self.slot_rate.record_next_slot(now, heartbeat.next_slot, cursor.window);
             self.rounds.record_committed(cursor.head.position);
             self.adopt_awaited_cursor(replica);
             self.awaited_cursor.get_or_insert((cursor, heartbeat.current_at));

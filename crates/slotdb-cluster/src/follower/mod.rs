@@ -11,6 +11,7 @@ mod relay;
 mod rounds;
 mod search;
 mod session;
+mod slot_rate;
 mod takeover;
 
 use std::time::Duration;
@@ -30,6 +31,7 @@ use self::relay::Relay;
 use self::rounds::{RoundInputs, Rounds};
 use self::search::Search;
 use self::session::LeaderSession;
+use self::slot_rate::SlotRate;
 use crate::clock::LogClock;
 use crate::election::leader_view::{LeaderHealth, LeaderView};
 use crate::election::timeouts::Timeouts;
@@ -67,6 +69,7 @@ pub(super) struct Follower {
     store_loss_link: Option<PeerLink>,
     relay: Relay,
     rounds: Rounds,
+    slot_rate: SlotRate,
     /// A heartbeat's cursor and `current_at`, until the relayed stream reaches that cursor.
     awaited_cursor: Option<(LogCursor, Option<Instant>)>,
     follower_count: usize,
@@ -94,6 +97,7 @@ impl Follower {
             store_loss_link: None,
             relay: Relay::default(),
             rounds: Rounds::default(),
+            slot_rate: SlotRate::default(),
             awaited_cursor: None,
             follower_count: 0,
             is_partitioned: false,

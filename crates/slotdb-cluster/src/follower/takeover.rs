@@ -60,6 +60,7 @@ impl Follower {
         );
         Some(TakeoverPlan {
             is_lease_won,
+            has_spare_capacity: self.slot_rate.is_high,
             put_latency: self.succession.as_ref().map(|succession| succession.put_latency),
             started_below: match &self.succession {
                 Some(succession) => succession.next_slot,

@@ -55,6 +55,7 @@ impl LeaderEpoch {
             is_leader_alive: plan.is_leader_alive,
             announced: replica.iter_uncopied().cloned().chain(announced).collect(),
             announced_below,
+            duplicates_puts: plan.has_spare_capacity,
             yields_to_rivals: !is_planted(PlantedBug::CandidateNeverYields),
             mode: slotdb_format::log::EpochMode::Async,
             pass_slot_count: config.tuning.takeover_pass_slot_count,

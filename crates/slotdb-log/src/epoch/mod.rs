@@ -53,6 +53,8 @@ pub struct Candidacy {
     pub announced: Vec<SealedBatch>,
     /// The slots below this one hold no batch after `announced` and the tail's head.
     pub announced_below: SlotNumber,
+    /// A window of fences is sent twice, and the claim is hedged early. On a store that queues, this delays the takeover.
+    pub duplicates_puts: bool,
     /// The candidacy ends when it finds a leader at work that it has not stopped. Otherwise it outruns any leader.
     pub yields_to_rivals: bool,
     /// Replaces the number of slots after which the floor is checked, so that a short log takes several passes.
@@ -127,6 +129,7 @@ impl Epoch {
         };
         let mut takeover = Takeover::new(tail, candidacy.started_below.max(known_below), margin.into());
         (takeover.may_defer_floor_check, takeover.pass_slot_count) = (true, candidacy.pass_slot_count);
+        takeover.duplicate_count = if candidacy.duplicates_puts { cursor.window as usize } else { 0 };
         if !is_zonal {
             let batches = candidacy.announced.iter().map(|batch| batch.encoded.clone()).collect();
             takeover.announced = AnnouncedSlots { end_slot: candidacy.announced_below, batches };
@@ -247,7 +250,10 @@ impl Epoch {
             zonal_policy,
             cluster_version: self.cluster_version,
         };
-        self.writer = Some(LogWriter::new(now, policy, contents));
+        let writer = self.writer.insert(LogWriter::new(now, policy, contents));
+        if self.active_since.is_none() && self.candidacy.duplicates_puts {
+            writer.hedge_claim_early();
+        }
         self.predecessor = predecessor.map(|epoch_id| (epoch_id, cursor.window));
         self.remaining_early_claims = self.remaining_early_claims.saturating_sub(1);
     }

@@ -184,6 +184,42 @@ fn fences_that_wait_in_a_queue_are_hedged_with_a_backoff() {
     assert!(queue.len() <= 2 * WINDOW as usize, "{} requests are queued", queue.len());
 }
 
+/// Returns the takeover after its first requests, the first PUTs of its fences, and their duplicates.
+fn start_duplicated_takeover(tail: &mut LogTail) -> (Takeover, [Vec<(TakeoverTag, StoreRequest)>; 2]) {
+    let mut takeover = Takeover::new(tail, tail.get_cursor().resume_slot, 0);
+    takeover.duplicate_count = usize::MAX;
+    let requests = std::iter::from_fn(|| takeover.poll_request(Instant(0), tail, HedgeDelays::default()));
+    let mut puts: Vec<_> = requests.filter(|(_, request)| matches!(request, StoreRequest::Put { .. })).collect();
+    let duplicates = puts.split_off(WINDOW as usize);
+    assert!(duplicates.iter().all(|(tag, _)| matches!(tag, TakeoverTag::DuplicateFence(_))));
+    (takeover, [puts, duplicates])
+}
+
+#[test]
+fn either_put_of_a_duplicated_fence_decides_its_slot() {
+    let mut bucket = Bucket::default();
+    let mut tail = LogTail::new(start_leader(&mut bucket).1);
+    let (mut takeover, [firsts, duplicates]) = start_duplicated_takeover(&mut tail);
+    for (tag, request) in firsts.into_iter().step_by(2).chain(duplicates.into_iter().skip(1).step_by(2)) {
+        assert!(!takeover.are_slots_known(&tail));
+        takeover.handle_response(Instant(0), &mut tail, tag, bucket.execute_request(request)).unwrap();
+    }
+    assert!(takeover.are_slots_known(&tail));
+}
+
+#[test]
+fn throttled_duplicates_cause_no_request_and_delay_no_hedge() {
+    let (mut tail, delays) = (LogTail::new(start_leader(&mut Bucket::default()).1), HedgeDelays::default());
+    let (mut takeover, [_, duplicates]) = start_duplicated_takeover(&mut tail);
+    for (tag, _) in duplicates {
+        takeover.handle_response(Instant(0), &mut tail, tag, StoreResponse::Failed).unwrap();
+    }
+    let hedge_at = Instant(0) + LatencyEstimator::default().get_high() * 5 / 4;
+    let request_counts = [hedge_at - STEP, hedge_at]
+        .map(|now| std::iter::from_fn(|| takeover.poll_request(now, &mut tail, delays)).count());
+    assert_eq!(request_counts, [0, WINDOW as usize]);
+}
+
 #[test]
 fn fence_that_lands_at_its_timeout_is_read_while_its_hedge_hangs() {
     let mut bucket = Bucket::default();
