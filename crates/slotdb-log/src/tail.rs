@@ -283,6 +283,11 @@ impl LogTail {
         self.slots.last_key_value().map_or(self.cursor.resume_slot, |(slot_number, _)| slot_number.next())
     }
 
+    /// Whether the highest known slot is a fence, as in a takeover whose claim has not landed.
+    pub fn ends_with_fence(&self) -> bool {
+        self.slots.last_key_value().is_some_and(|(_, held)| *held.slot == Slot::Fence)
+    }
+
     /// The class of a held slot, once it is decided.
     pub(crate) fn get_class(&self, slot_number: SlotNumber) -> Option<SlotClass> {
         self.slots.get(&slot_number)?.class

@@ -32,7 +32,7 @@ pub(super) struct LeaseWatch {
     /// When this node first read a lease of the present holder without followers, if it has had none since.
     pub followerless_since: Option<Instant>,
     /// How many different leases this node has read.
-    version_count: u64,
+    pub version_count: u64,
     /// The latest request, and when it was sent, until it is answered.
     request: Option<(LeaseTag, Instant)>,
     silence: StoreSilence,

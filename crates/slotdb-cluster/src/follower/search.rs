@@ -32,6 +32,8 @@ pub(super) struct Search {
     started_at: Instant,
     /// Nothing listens at the lease's address, so no node is about to take over without the lease.
     pub is_holder_refusing: bool,
+    /// The lease's holder had stopped when this node last tried to win the lease.
+    pub had_holder_stopped: bool,
     /// When a process that has just started first reached the end of the log.
     replayed_at: Option<Instant>,
     has_predecessor: bool,
@@ -44,7 +46,7 @@ impl Search {
     pub fn new(now: Instant, node_id: NodeId, read_at: Instant, is_starting: bool) -> Self {
         Self {
             lease: LeaseWatch::new(node_id, read_at),
-            activity: LeaderActivity { seen_at: now, is_absent: false, denied_at: Instant(0), was_deposed: false },
+            activity: LeaderActivity { seen_at: now, ..LeaderActivity::default() },
             fence_found_at: Instant(0),
             log_read_at: None,
             claim: None,
@@ -52,6 +54,7 @@ impl Search {
             startup_duration: Duration::ZERO,
             started_at: now,
             is_holder_refusing: false,
+            had_holder_stopped: false,
             replayed_at: None,
             has_predecessor: false,
             is_resuming: false,
@@ -130,8 +133,8 @@ impl Search {
                 // A holder that has restarted too needs no lease, and ends its replay at about the same time.
                 let replayed_at = self.replayed_at.filter(|_| !self.is_holder_refusing && !self.has_predecessor);
                 let resumed_at = replayed_at.map_or(Instant(0), |time| time + timeouts.get_store_timeout());
-                resumed_at
-                    .max(get_acquisition_time(&self.activity, &self.lease, startup_duration, timeouts) + rank_delay)
+                let log_state = (startup_duration, replica.reader.tail.ends_with_fence());
+                resumed_at.max(get_acquisition_time(&self.activity, &self.lease, log_state, timeouts) + rank_delay)
             }
         })
     }

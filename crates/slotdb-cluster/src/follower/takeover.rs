@@ -23,7 +23,8 @@ impl Follower {
     ) -> Option<TakeoverPlan> {
         let is_lease_won = self.search.as_ref().is_some_and(|search| search.lease.is_won);
         let is_resuming = self.search.as_ref().is_some_and(|search| search.is_resuming);
-        let has_holder_ended = is_resuming || self.search.as_ref().is_some_and(|search| search.is_holder_refusing);
+        let has_holder_ended =
+            is_resuming || (is_lease_won && self.search.as_ref().is_some_and(|search| search.had_holder_stopped));
         let reason = match &self.search {
             None => self.has_leader_lost_store(now, timeouts).then_some("the leader has lost the store")?,
             Some(_) if is_lease_won => "this node won the lease",
@@ -63,13 +64,13 @@ impl Follower {
             has_spare_capacity: self.slot_rate.is_high,
             put_latency: self.succession.as_ref().map(|succession| succession.put_latency),
             started_below: match &self.succession {
-                Some(succession) => succession.next_slot,
                 // The round has found every slot of the lease's holder, so the claim goes beside the fences.
-                None if has_holder_ended => replica.get_cursor().resume_slot,
+                _ if has_holder_ended => replica.get_cursor().resume_slot,
+                Some(succession) => succession.next_slot,
                 None => SlotNumber(0),
             },
             // A leader of several followers has stopped starting slots. Two standbys must not claim one slot.
-            is_leader_alive: (self.succession.as_ref()).is_some_and(|succession| {
+            is_leader_alive: self.succession.as_ref().filter(|_| !has_holder_ended).is_some_and(|succession| {
                 (is_sending && !succession.has_other_follower)
                     || succession.rank != Some(0)
                     || succession.deposed_at.is_some()
@@ -112,7 +113,7 @@ impl Follower {
             links.add_address(address);
             is_absent &= links.is_not_leader(address);
         }
-        search.activity.is_absent = is_absent;
+        search.activity.set_absent(is_absent, &search.lease);
         search.is_holder_refusing = search.lease.get_lease().is_some_and(|lease| links.is_refused(&lease.address));
         // The lease rule has waited for the detection delay already, and its conditional PUT picks one of two nodes.
         let turn = timeouts.get_takeover_timeout() - timeouts.get_detection_delay();
@@ -132,6 +133,9 @@ impl Follower {
                 )
             })
             .flatten();
+        if acquisition.is_some() {
+            search.had_holder_stopped = search.activity.has_holder_stopped(&search.lease) && !tail.ends_with_fence();
+        }
         if acquisition.take_if(|_| search.is_own_succession() && replica.find_older_format().is_none()).is_some()
             && !std::mem::replace(&mut search.is_resuming, true)
         {

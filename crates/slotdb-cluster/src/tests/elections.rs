@@ -183,8 +183,27 @@ fn node_of_a_higher_rank_needs_the_lease() {
     let mut script = Script::new_follower(AS_RANK_2);
     [OTHER, "second"].into_iter().for_each(|address| script.set_peer(address, Peer::Stopped));
     script.fail_leader(Peer::Stopped);
-    script.expect_takeover(400..=700);
+    script.expect_takeover(200..=300);
     assert_eq!(script.put_names[0], ObjectName::Lease);
+}
+
+#[test]
+fn node_without_a_rank_leaves_a_whole_takeover_timeout_to_the_writer_of_the_last_fence() {
+    let mut script = Script::new_follower(AS_RANK_2);
+    [OTHER, "second"].into_iter().for_each(|address| script.set_peer(address, Peer::Stopped));
+    store_fences(&mut script, 1..3);
+    script.fail_leader(Peer::Stopped);
+    script.expect_takeover(600..=800);
+}
+
+#[test]
+fn node_that_was_cut_off_does_not_wait_for_the_lease_of_a_holder_that_has_since_stopped() {
+    let mut script = Script::new_follower(AS_STANDBY);
+    [LEADER, OTHER].into_iter().for_each(|address| script.set_peer(address, Peer::Paused));
+    assert_eq!(script.wait_for_takeover(5000), None);
+    script.set_peer(OTHER, Peer::Following);
+    script.fail_leader(Peer::Stopped);
+    script.expect_takeover(1..=500);
 }
 
 #[test]
@@ -201,7 +220,7 @@ fn follower_joins_the_standby_when_it_announces_its_takeover() {
 
 #[test]
 fn restarted_leader_counts_its_start_up_and_takes_over_without_the_lease() {
-    for (startup_ms, expected_ms) in [(0, 300..=500), (3000, 1..=100)] {
+    for (startup_ms, expected_ms) in [(0, 160..=260), (3000, 1..=100)] {
         let mut script = Script::with_startup(NodeTuning::default(), startup_ms);
         let lease = Lease::decode_for_log(&encode_lease(script.get_now().instant, true), &create_cursor()).unwrap();
         script.store_object(ObjectName::Lease, Lease { address: OWN_ADDRESS.to_owned(), ..lease }.encode(None));
@@ -212,18 +231,16 @@ fn restarted_leader_counts_its_start_up_and_takes_over_without_the_lease() {
 
 #[test]
 fn restarted_follower_counts_its_start_up_unless_the_holder_of_the_lease_runs() {
-    // A stall of 35 ms adds up to 100 ms to the takeover timeout, unless the start-up has used that up.
-    for (stall_ms, shift_ms) in [(0, 0), (35, 100)] {
+    for stall_ms in [0, 35] {
         for (holder, startup_ms, min_ms, max_ms) in
-            [(Peer::Stopped, 0, 450, 600), (Peer::Stopped, 3000, 120, 250), (Peer::Following, 3000, 450, 600)]
+            [(Peer::Stopped, 0, 210, 360), (Peer::Stopped, 3000, 120, 250), (Peer::Following, 3000, 210, 360)]
         {
             let mut script = Script::with_startup(NodeTuning::default(), startup_ms);
             script.store_object(ObjectName::Lease, encode_lease(script.get_now().instant, true));
             script.set_peer(LEADER, holder);
             script.run_for(1);
             script.stall_node(stall_ms);
-            let shift_ms = if min_ms == 450 { shift_ms } else { 0 };
-            script.expect_takeover(min_ms + shift_ms..=max_ms + shift_ms);
+            script.expect_takeover(min_ms..=max_ms);
             assert_eq!(script.put_names[0], ObjectName::Lease);
         }
     }
@@ -247,7 +264,7 @@ fn standby_of_a_deposed_leader_has_no_rank_once_it_has_read_a_claim() {
     store_fences(&mut script, 1..5);
     script.store_object(ObjectName::Slot(slot_number), claim.encode().concat().into());
     script.fail_leader(Peer::Deposed);
-    script.expect_takeover(700..=800);
+    script.expect_takeover(460..=560);
     assert_eq!(script.put_names[0], ObjectName::Lease);
 }
 
