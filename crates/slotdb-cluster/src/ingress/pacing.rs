@@ -11,8 +11,8 @@ const INBOX_INTERVAL_PER_NODE: Duration = Duration::from_micros(1250);
 const MAX_INBOX_INTERVAL: Duration = Duration::from_millis(250);
 /// Up to this many followers forward each submission at once.
 const MAX_UNPACED_FOLLOWERS: usize = 8;
-/// In a larger cluster a relay, and the leader, get at most 250 messages a second from each sender.
-const FORWARD_INTERVAL: Duration = Duration::from_millis(4);
+/// In a larger cluster a relay, and the leader, each get about this many messages a second from all their senders.
+const MAX_RECEIVED_MESSAGE_RATE: u32 = 4000;
 /// With this much in flight, a packet for each submission would cost the leader more than a short wait costs them.
 const BUSY_BYTES: usize = 480 << 10;
 const BUSY_FORWARD_INTERVAL: Duration = Duration::from_millis(1);
@@ -41,7 +41,11 @@ impl Pacing {
             poll_interval: if in_flight_bytes >= BUSY_BYTES { BUSY_FORWARD_INTERVAL } else { Duration::ZERO },
             forward_interval: match () {
                 () if is_leader => Duration::ZERO,
-                () if follower_count > MAX_UNPACED_FOLLOWERS => scale_to_commit_latency(FORWARD_INTERVAL, cursor),
+                () if follower_count > MAX_UNPACED_FOLLOWERS => {
+                    let sender_count = follower_count.isqrt() as u64;
+                    let interval = Duration::from_secs(sender_count) / MAX_RECEIVED_MESSAGE_RATE;
+                    scale_to_commit_latency(interval.max(BUSY_FORWARD_INTERVAL), cursor)
+                }
                 () if in_flight_bytes >= BUSY_BYTES => BUSY_FORWARD_INTERVAL,
                 () => Duration::ZERO,
             },

@@ -1,8 +1,8 @@
 //! How the leader divides the clients among the nodes.
 //!
 //! A client of the leader saves a round trip, so the leader gathers clients while no message queues at it. Otherwise
-//! every node gets an equal share: a follower forwards many writes in one message, which costs the leader far fewer
-//! packets and system calls than their clients do.
+//! the load is spread, and the leader's log counts as load: a follower forwards many writes in one message, which costs
+//! the leader far fewer packets and system calls than their clients do.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,9 +16,11 @@ use crate::wire::{LINK_TIMEOUT, LoadReport};
 /// The followers' weight falls to 0 in this many rounds without a queue, and recovers in this many with one.
 const DECREASE_ROUND_COUNT: f64 = 64.0;
 const INCREASE_ROUND_COUNT: f64 = 8.0;
-/// The leader gets more than an equal share only up to this many clients. They all reconnect when it fails, and each
+/// The leader gets more than its balanced share only up to this many clients. They all reconnect when it fails, and each
 /// hundred delays the slowest write by about 6 ms.
 const MAX_GATHERED_COUNT: f64 = 64.0;
+/// Ordering and sending the log takes about as much CPU time and bandwidth as serving this fraction of all clients.
+const LOG_LOAD_SHARE: f64 = 0.125;
 
 pub(super) struct Shares {
     /// The latest report of each follower, and when it arrived.
@@ -66,10 +68,32 @@ impl Shares {
     fn get_leader_share(&self) -> f64 {
         let get_share =
             |follower_weight: f64| self.count_clients() / (1.0 + follower_weight * self.reports.len() as f64);
-        get_share(self.follower_weight).min(MAX_GATHERED_COUNT).max(get_share(1.0))
+        let balanced_share = get_share(1.0) * (1.0 + LOG_LOAD_SHARE) - self.count_clients() * LOG_LOAD_SHARE;
+        get_share(self.follower_weight).min(MAX_GATHERED_COUNT).max(balanced_share)
     }
 
     fn count_clients(&self) -> f64 {
         (self.leader_client_count + self.reports.values().map(|(_, report)| report.client_count).sum::<usize>()) as f64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotdb_format::ids::ConnectionId;
+
+    use super::*;
+
+    #[test]
+    fn leader_of_a_larger_cluster_serves_fewer_of_many_clients() {
+        let targets = [3, 6, 12].map(|node_count| {
+            let (mut shares, client_count) = (Shares::default(), 12_000 / node_count);
+            for number in 1..node_count as u64 {
+                let report = LoadReport { client_count, sent_at: Instant(0), queueing_delay: Duration::ZERO };
+                shares.record_report(Instant(0), PeerLink::Inbound(ConnectionId(number)), report);
+            }
+            shares.run_round(Instant(0), client_count);
+            (shares.get_leader_target(), shares.get_follower_target())
+        });
+        assert_eq!(targets, [(3000, 4500), (750, 2250), (64, 1086)]);
     }
 }

@@ -82,18 +82,20 @@ impl Cluster {
 }
 
 #[track_caller]
-fn assert_even(client_counts: [usize; 3]) {
-    assert!(client_counts.iter().all(|count| (116..=142).contains(count)), "{client_counts:?}");
+fn assert_balanced(client_counts: [usize; 3]) {
+    let [leader_count, follower_counts @ ..] = client_counts;
+    let are_followers_balanced = follower_counts.iter().all(|count| (135..=159).contains(count));
+    assert!((87..=106).contains(&leader_count) && are_followers_balanced, "{client_counts:?}");
 }
 
 #[test]
 fn clients_return_to_a_restarted_node_once_it_is_current_and_then_stay() {
     let queueing_delay = Duration::from_millis(5);
-    let mut cluster = Cluster { stale_index: Some(2), queueing_delay, ..Cluster::new([200, 200, 0]) };
-    assert_eq!(cluster.run_seconds(2), [200, 200, 0]);
+    let mut cluster = Cluster { stale_index: Some(2), queueing_delay, ..Cluster::new([175, 225, 0]) };
+    assert_eq!(cluster.run_seconds(2), [175, 225, 0]);
     cluster.stale_index = None;
     let client_counts = cluster.run_seconds(1);
-    assert_even(client_counts);
+    assert_balanced(client_counts);
     let move_count = cluster.move_count;
     assert_eq!((cluster.run_seconds(20), cluster.move_count), (client_counts, move_count));
 }
@@ -141,7 +143,8 @@ fn new_send_interval_is_advised_once_when_a_subscriber_writes() {
 #[test]
 fn leader_gathers_at_most_64_clients() {
     assert!((60..=64).contains(&Cluster::new([40, 40, 40]).run_seconds(10)[0]));
-    assert_eq!(Cluster::new([134, 133, 133]).run_seconds(10), [134, 133, 133]);
+    assert_eq!(Cluster::new([100, 150, 150]).run_seconds(10), [100, 150, 150]);
+    assert_balanced(Cluster::new([134, 133, 133]).run_seconds(10));
 }
 
 #[test]

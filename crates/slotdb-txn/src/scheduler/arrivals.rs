@@ -15,6 +15,7 @@ use crate::Sequencer;
 
 /// Groups that are being prepared or wait for the sequencer. The overlay must keep every write since the oldest.
 const MAX_STAGES: usize = 16;
+const MAX_SMALL_JOB_COUNT: usize = 3;
 
 pub(super) enum Stage {
     Preparing,
@@ -107,16 +108,18 @@ impl Arrivals {
     }
 
     /// While a job runs, arrivals collect until they fill another, since waking a worker costs as much as dozens of writes.
+    /// A write waits for its whole job and for all earlier ones, so jobs stay small until `MAX_SMALL_JOB_COUNT` run.
     fn is_stage_due(&self) -> bool {
-        !self.stages.iter().any(|(_, stage)| matches!(stage, Stage::Preparing))
-            || self
-                .unprepared
-                .iter()
-                .scan(0, |sum, arrival| {
-                    *sum += arrival.count_bytes();
-                    Some(*sum)
-                })
-                .any(|byte_count| byte_count >= JOB_BYTES)
+        let min_bytes = match self.stages.iter().filter(|(_, stage)| matches!(stage, Stage::Preparing)).count() {
+            0 => return true,
+            1..MAX_SMALL_JOB_COUNT => self.limits.min_prepared_bytes.min(JOB_BYTES),
+            _ => JOB_BYTES,
+        };
+        let mut totals = self.unprepared.iter().scan(0, |sum, arrival| {
+            *sum += arrival.count_bytes();
+            Some(*sum)
+        });
+        totals.any(|byte_count| byte_count >= min_bytes)
     }
 
     /// `time` is the log time of the batch that the new stages are expected to enter.
