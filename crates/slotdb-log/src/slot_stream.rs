@@ -151,9 +151,9 @@ impl SlotStream {
         if self.is_window_open() { self.pacer.get_next_slot_time(is_idle) } else { Instant::NEVER }
     }
 
-    /// The same for the slot after the next, under a high load.
-    pub fn get_second_slot_time(&self) -> Instant {
-        if self.is_in_window(self.next_slot.next()) { self.pacer.get_second_slot_time() } else { Instant::NEVER }
+    /// Under a high load, the time between two slots, if a slot may follow the next `requested_count`.
+    pub fn get_further_interval(&self, requested_count: usize) -> Option<Duration> {
+        self.pacer.get_busy_interval().filter(|_| self.is_in_window(self.next_slot + requested_count as u64))
     }
 
     /// Whether a slot that is due should start without new writes, to repeat the last ones.

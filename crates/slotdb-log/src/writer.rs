@@ -210,9 +210,10 @@ impl LogWriter {
         }
     }
 
-    /// When a second batch may be requested while the first is being closed; `Instant::NEVER` unless the load is high.
-    pub fn get_second_slot_time(&self) -> Instant {
-        if self.is_active() && self.zonal.is_none() { self.stream.get_second_slot_time() } else { Instant::NEVER }
+    /// The time from the last of `requested_count` batches that are being closed to a further one. `None` unless the
+    /// load is high.
+    pub fn get_further_interval(&self, requested_count: usize) -> Option<Duration> {
+        self.stream.get_further_interval(requested_count).filter(|_| self.is_active() && self.zonal.is_none())
     }
 
     /// Whether a slot that is due should start without new writes, to repeat the last ones.

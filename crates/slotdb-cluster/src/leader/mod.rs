@@ -49,9 +49,6 @@ use crate::node::operation::{LeaderTag, Operation};
 use crate::wire::requests::Member;
 use crate::wire::{Barrier, BarrierKeys, CreditGrant, PeerMessage, ReservationReply};
 
-/// No slot starts while this much is written and not committed.
-const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
-
 pub(super) struct LeaderContext<'a> {
     pub now: Now,
     pub replica: &'a mut Replica,
@@ -511,22 +508,7 @@ impl Leader {
             let pending_times = replica.state.get_snapshot().get_time().add_offset_ms(1)..=self.log_time;
             let due_at = replica.state.get_checkpoint().next_due_at.filter(|due_at| pending_times.contains(due_at));
             awaited_time = self.barriers.take_awaited_time().max(due_at.unwrap_or_default());
-            let uncommitted_bytes =
-                writer.iter_uncommitted().map(|batch| batch.encoded.header.uncompressed_bytes as usize);
-            // Under load, the round trip to the scheduler takes longer than the interval between two slots. A leader
-            // with zonal buckets may replace its writer, whose window might then not hold two batches.
-            let requested_count = self.scheduler.get_requested_batch_count();
-            let slot_time = match requested_count {
-                0 => writer.get_next_slot_time(),
-                1 if self.config.tuning.zonal_policy.is_none() => writer.get_second_slot_time(),
-                _ => Instant::NEVER,
-            };
-            if effects.poll_deadline(now, slot_time) && uncommitted_bytes.sum::<usize>() < MAX_UNCOMMITTED_BYTES {
-                if requested_count == 0 && writer.needs_repeat_slot(now) {
-                    self.scheduler.append_tick();
-                }
-                self.scheduler.request_batch();
-            }
+            self.scheduler.request_batches(now, writer, self.config.tuning.zonal_policy.is_none(), effects);
         }
         // A write that waited in the scheduler for the claim would get whichever time the clock allows then.
         if clock.may_sequence(now) && self.is_sequencing() {

@@ -10,6 +10,7 @@ use slotdb_format::log::{Batch, CompressedEntries};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::SubmissionGroup;
+use slotdb_log::LogWriter;
 use slotdb_txn::scheduler::{
     BACKGROUND_INTERVAL, BacklogStatus, Command, LeaderClock, QueuedBytes, Scheduler, SchedulerLimits,
 };
@@ -21,6 +22,10 @@ use crate::{OperationId, Output};
 /// Bounds each part of [`QueuedBytes`]. Credit keeps it far lower. A submission that does not fit stays
 /// in the inbox, or at its node until `resend_token` changes.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
+/// No batch is requested while this much is written and not committed.
+const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
+/// Under load, the round trip to the scheduler takes longer than the interval between two slots.
+const MAX_REQUESTED_BATCH_COUNT: usize = 4;
 
 /// The fields of a [`slotdb_txn::scheduler::Report::Batch`].
 pub(super) struct ClosedBatch {
@@ -154,17 +159,31 @@ impl SchedulerLink {
         self.sent_state.is_some()
     }
 
-    pub fn get_requested_batch_count(&self) -> usize {
-        self.requested_batch_count
+    /// Requests a batch for each slot that `writer` may start. A leader with zonal buckets may replace its writer, whose
+    /// window might then not hold several batches, so it passes `false` as `may_request_ahead`.
+    pub fn request_batches(&mut self, now: Instant, writer: &LogWriter, may_request_ahead: bool, effects: &mut Effects) {
+        let has_capacity = || {
+            let sizes = writer.iter_uncommitted().map(|batch| batch.encoded.header.uncompressed_bytes as usize);
+            sizes.sum::<usize>() < MAX_UNCOMMITTED_BYTES
+        };
+        if self.requested_batch_count == 0 && effects.poll_deadline(now, writer.get_next_slot_time()) && has_capacity() {
+            if writer.needs_repeat_slot(now) {
+                self.append_tick();
+            }
+            self.request_batch(Command::CloseBatch);
+        }
+        while may_request_ahead
+            && (1..MAX_REQUESTED_BATCH_COUNT).contains(&self.requested_batch_count)
+            && writer.needs_repeat_slot(now)
+            && let Some(interval) = writer.get_further_interval(self.requested_batch_count).filter(|_| has_capacity())
+        {
+            self.request_batch(Command::CloseFurtherBatch { interval });
+        }
     }
 
-    pub fn request_batch(&mut self) {
+    fn request_batch(&mut self, command: Command) {
         self.requested_batch_count += 1;
-        self.commands.push(if self.requested_batch_count == 1 {
-            Command::CloseBatch
-        } else {
-            Command::CloseFurtherBatch
-        });
+        self.commands.push(command);
     }
 
     pub fn record_batch(&mut self, number: u64, batch: ClosedBatch) {
@@ -279,13 +298,13 @@ mod tests {
     #[test]
     fn batch_whose_report_is_early_waits_for_the_previous_one() {
         let mut link = start_link();
-        (0..2).for_each(|_| link.request_batch());
+        (0..2).for_each(|_| link.request_batch(Command::CloseBatch));
         let times = [1, 0].map(|number| {
             let entries = vec![slotdb_format::log::Entry { origin: None, effects: Vec::new() }].into();
             link.record_batch(number, ClosedBatch { closed_at: Instant(0), time: Timestamp(number), entries });
             Vec::from_iter(std::iter::from_fn(|| link.poll_batch()).map(|batch| batch.time.0))
         });
-        assert_eq!((times, link.get_requested_batch_count()), ([vec![], vec![0, 1]], 0));
+        assert_eq!((times, link.requested_batch_count), ([vec![], vec![0, 1]], 0));
     }
 
     #[test]

@@ -132,11 +132,10 @@ impl Pacer {
         self.last_slot_at.map_or(Instant(0), |last_slot_at| last_slot_at + interval).max(self.get_next_retry_time())
     }
 
-    /// When the slot after the next may start. `Instant::NEVER` if the load, and not the rate, decides that.
-    pub fn get_second_slot_time(&self) -> Instant {
+    /// The time between two slots. `None` if the load, and not the rate, decides that.
+    pub fn get_busy_interval(&self) -> Option<Duration> {
         let interval = self.get_interval().max(self.budget.get_request_interval());
-        let is_busy = self.get_fill_time().min(self.policy.max_slot_wait) * 2 <= interval;
-        if is_busy { self.get_next_slot_time(false) + interval } else { Instant::NEVER }
+        (self.get_fill_time() * 2 <= interval).then_some(interval)
     }
 
     pub fn get_next_retry_time(&self) -> Instant {

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{IntentId, Position};
@@ -64,8 +65,11 @@ pub enum Command {
     AppendTick,
     /// A slot is free. Answered by [`Report::Batch`] as soon as the open batch has an entry.
     CloseBatch,
-    /// As `CloseBatch`, for the batch after those that are requested already.
-    CloseFurtherBatch,
+    /// Closes a batch `interval` after the last of those that are requested already. If there is no entry by then, it
+    /// gets a tick, so that its slot repeats the earlier batches.
+    CloseFurtherBatch {
+        interval: Duration,
+    },
 }
 
 pub enum Report {

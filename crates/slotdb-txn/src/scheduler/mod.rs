@@ -7,6 +7,7 @@
 mod arrivals;
 mod background_share;
 mod backlog;
+mod batch_requests;
 mod class_queues;
 mod cost;
 mod direct_order;

@@ -34,9 +34,17 @@ impl Queues {
             .unwrap_or(self.get_time())
     }
 
+    /// The log time of a batch without writes. It does not pass a time that stages assume for the next batch.
+    pub(super) fn get_tick_time(&self, sequencer: &Sequencer) -> Timestamp {
+        let is_time_assumed = self.arrivals.iter_assumed_times().any(|time| time.is_some());
+        Some(sequencer.get_last_time())
+            .filter(|time| is_time_assumed && self.is_recent(*time))
+            .unwrap_or(self.get_time())
+    }
+
     /// Whether a slot waits for the open batch, and that has an entry.
     pub(super) fn is_batch_awaited(&self, sequencer: &Sequencer) -> bool {
-        self.requested_batch_count > self.closed_batch_count && sequencer.get_open_bytes() > 0
+        self.is_slot_free && sequencer.get_open_bytes() > 0
     }
 
     pub(super) fn is_batch_due(&self, sequencer: &Sequencer) -> bool {
@@ -69,8 +77,6 @@ impl Queues {
     }
 
     pub(super) fn close_batch(&mut self, now: Instant, sequencer: &mut Sequencer) {
-        let number = self.closed_batch_count;
-        self.closed_batch_count += 1;
         self.progress.is_report_requested = true;
         self.log_share.record_closed_batch(now, sequencer.get_last_position());
         self.background.record_closed_batch(now, sequencer, self.log_share.is_congested);
@@ -78,6 +84,8 @@ impl Queues {
         let (time, ranges) = sequencer.close_batch().expect("a due batch has an entry");
         // The interval to the next slot counts from `closed_at`, so the wait for the stages does not lengthen it.
         let closed_at = self.batch_awaited_at.take().unwrap_or(now);
+        let number = self.batch_requests.record_closed(closed_at);
+        self.is_slot_free = false;
         let compress = move || Report::Batch { number, closed_at, time, entries: ranges.join_entries().into() };
         self.outputs.push_back(match is_offloaded {
             true => SchedulerOutput::Compute(Job::new(move || JobResult::Report(compress()))),

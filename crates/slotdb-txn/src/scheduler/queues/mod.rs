@@ -13,6 +13,7 @@ use slotdb_format::time::{Instant, Timestamp};
 use super::arrivals::{Arrivals, Stage};
 use super::background_share::BackgroundShare;
 use super::backlog::Backlog;
+use super::batch_requests::BatchRequests;
 use super::class_queues::ClassQueues;
 use super::cost::{CostClass, CostClock, CostHistory, EFFECT_COST, get_max_cost};
 use super::direct_order::{DirectOrder, FinishedSearch};
@@ -51,9 +52,9 @@ pub(super) struct Queues {
     direct_order: DirectOrder,
     background: BackgroundShare,
     progress: ProgressTracker,
-    /// While more are requested than closed, the open batch closes as soon as it has an entry.
-    requested_batch_count: u64,
-    closed_batch_count: u64,
+    batch_requests: BatchRequests,
+    /// [`BatchRequests::is_slot_free`] for the current step.
+    is_slot_free: bool,
     /// Since when the requested batch has waited for its stages.
     batch_awaited_at: Option<Instant>,
     leader_time: Timestamp,
@@ -84,8 +85,8 @@ impl Queues {
             direct_order: DirectOrder::default(),
             background: BackgroundShare::default(),
             progress: ProgressTracker::default(),
-            requested_batch_count: 0,
-            closed_batch_count: 0,
+            batch_requests: BatchRequests::default(),
+            is_slot_free: false,
             batch_awaited_at: None,
             leader_time: Timestamp(0),
             leader_clock: None,
@@ -142,8 +143,8 @@ impl Queues {
             (Command::RaiseClusterVersion(version), sequencer) => {
                 sequencer.as_mut().expect("the command follows Start").raise_cluster_version(version, self.get_time())
             }
-            (Command::CloseBatch, _) => self.requested_batch_count = self.closed_batch_count + 1,
-            (Command::CloseFurtherBatch, _) => self.requested_batch_count += 1,
+            (Command::CloseBatch, _) => self.batch_requests.request_open_batch(),
+            (Command::CloseFurtherBatch { interval }, _) => self.batch_requests.request_further_batch(interval),
             (Command::ChangeMirror(setting), sequencer) => {
                 sequencer.as_mut().expect("the command follows Start").change_mirror(&setting, self.get_time())
             }
@@ -186,6 +187,7 @@ impl Queues {
         while let Some((_, queued)) = self.failed_loads.pop_front_if(|(retry_at, _)| *retry_at <= now) {
             self.classes.push_submission(queued);
         }
+        self.is_slot_free = self.batch_requests.is_slot_free(now);
         self.start_stages(now, sequencer);
         let (mut step_cost, mut is_closing) = (0, false);
         while step_cost < STEP_COST
@@ -199,6 +201,9 @@ impl Queues {
                 break;
             }
             step_cost += self.run_turn(now, class, sequencer);
+        }
+        if now >= self.batch_requests.get_deadline() && sequencer.get_open_bytes() == 0 {
+            sequencer.append_tick(self.get_tick_time(sequencer));
         }
         let is_due = is_closing || self.is_batch_due(sequencer);
         self.batch_awaited_at = self.batch_awaited_at.or(self.is_batch_awaited(sequencer).then_some(now));
@@ -222,7 +227,8 @@ impl Queues {
                 .poll_report(sequencer.get_last_position(), self.backlog.take_status())
                 .map(SchedulerOutput::Report),
         );
-        self.get_deadline(now, sequencer)
+        let batch_deadline = if self.is_slot_free { Instant::NEVER } else { self.batch_requests.get_deadline() };
+        self.get_deadline(now, sequencer).min(batch_deadline.max(now))
     }
 
     fn find_next_class(&self, now: Instant) -> Option<CostClass> {
