@@ -8,12 +8,16 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{InboxName, StoreResponse};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::SubmissionGroup;
-use slotdb_log::{Candidacy, Epoch, EpochEvent, EpochTag, LogError, StreamTag};
+use slotdb_log::{Candidacy, Epoch, EpochEvent, EpochTag, LogError, LogWriter, StreamTag};
 
 use super::scheduler_link::SchedulerLink;
 use crate::NodeConfig;
 use crate::follower::TakeoverPlan;
 use crate::replica::Replica;
+
+/// About a quarter of a millisecond. One slot can commit dozens of batches, and the oldest of them, whose writes are
+/// the slowest, are streamed and answered before the others are applied.
+const MAX_STEP_BYTES: usize = 64 << 10;
 
 /// The times from the start of a takeover to its steps. After a void claim they are those of the next one.
 #[derive(Default)]
@@ -40,6 +44,9 @@ pub(super) struct LeaderEpoch {
     /// As last logged.
     is_zonal: bool,
     max_cluster_version: ClusterVersion,
+    /// The last [`Self::apply_committed`] may have left committed batches.
+    pub is_applying: bool,
+    step_bytes: usize,
 }
 
 impl LeaderEpoch {
@@ -71,6 +78,8 @@ impl LeaderEpoch {
             steps: TakeoverSteps::default(),
             is_zonal: false,
             max_cluster_version: config.tuning.max_cluster_version,
+            is_applying: false,
+            step_bytes: config.tuning.apply_step_bytes.min(MAX_STEP_BYTES),
         }
     }
 
@@ -176,8 +185,18 @@ impl LeaderEpoch {
         }
     }
 
+    /// Applies one step of the committed batches. Until a later step, the others count as uncommitted.
     pub fn apply_committed(&mut self, replica: &mut Replica, scheduler: &mut SchedulerLink) {
-        while let Some(sealed) = self.log.poll_committed() {
+        let mut applied_bytes = 0;
+        self.is_applying = false;
+        while !self.is_applying
+            && let Some(sealed) = self.log.poll_committed()
+        {
+            applied_bytes += sealed.get_memory_bytes();
+            // The writer's cursor already includes every inherited batch.
+            let cursor = self.log.get_writer().and_then(LogWriter::get_cursor);
+            self.is_applying =
+                applied_bytes > self.step_bytes && cursor.is_some_and(|cursor| cursor.head == sealed.get_head());
             scheduler.record_commit(sealed.get_head().position);
             replica.accept_committed(sealed);
         }

@@ -395,7 +395,7 @@ impl Leader {
                 if event == Some(EpochEvent::ClaimVoid) {
                     self.restart_scheduler(now, context.effects);
                 }
-                self.apply_committed(context);
+                self.apply_committed(now, context.replica, context.effects);
                 if let Some(EpochEvent::Ended(event)) = event {
                     return Ok(Some(event));
                 }
@@ -412,8 +412,7 @@ impl Leader {
         Ok(None)
     }
 
-    fn apply_committed(&mut self, context: LeaderContext<'_>) {
-        let LeaderContext { now: Now { instant: now, .. }, replica, effects, .. } = context;
+    fn apply_committed(&mut self, now: Instant, replica: &mut Replica, effects: &mut Effects) {
         let position = replica.state.get_position();
         self.epoch.apply_committed(replica, &mut self.scheduler);
         if replica.state.get_position() > position {
@@ -427,6 +426,10 @@ impl Leader {
     /// Returns the barriers for this node's own reads.
     pub fn run_due_work(&mut self, context: LeaderContext<'_>) -> Result<Vec<(Barrier, BarrierKeys)>, LogError> {
         let LeaderContext { now: Now { instant: now, .. }, replica, clock, timeouts, effects } = context;
+        if self.epoch.is_applying {
+            self.apply_committed(now, replica, effects);
+            effects.wake_at(now);
+        }
         self.epoch.run_due_work(now, replica, &mut self.scheduler)?;
         self.followers.run_due_work(now, timeouts, replica, effects);
         for ping in self.followers.bypass_failed_relays(now) {

@@ -161,12 +161,19 @@ impl SchedulerLink {
 
     /// Requests a batch for each slot that `writer` may start. A leader with zonal buckets may replace its writer, whose
     /// window might then not hold several batches, so it passes `false` as `may_request_ahead`.
-    pub fn request_batches(&mut self, now: Instant, writer: &LogWriter, may_request_ahead: bool, effects: &mut Effects) {
+    pub fn request_batches(
+        &mut self,
+        now: Instant,
+        writer: &LogWriter,
+        may_request_ahead: bool,
+        effects: &mut Effects,
+    ) {
         let has_capacity = || {
             let sizes = writer.iter_uncommitted().map(|batch| batch.encoded.header.uncompressed_bytes as usize);
             sizes.sum::<usize>() < MAX_UNCOMMITTED_BYTES
         };
-        if self.requested_batch_count == 0 && effects.poll_deadline(now, writer.get_next_slot_time()) && has_capacity() {
+        if self.requested_batch_count == 0 && effects.poll_deadline(now, writer.get_next_slot_time()) && has_capacity()
+        {
             if writer.needs_repeat_slot(now) {
                 self.append_tick();
             }
