@@ -73,6 +73,7 @@ pub(super) struct Follower {
     /// A heartbeat's cursor and `current_at`, until the relayed stream reaches that cursor.
     awaited_cursor: Option<(LogCursor, Option<Instant>)>,
     follower_count: usize,
+    max_direct_senders: usize,
     /// A leader serves other nodes, and this one does not hear it.
     is_partitioned: bool,
 }
@@ -100,6 +101,7 @@ impl Follower {
             slot_rate: SlotRate::default(),
             awaited_cursor: None,
             follower_count: 0,
+            max_direct_senders: config.tuning.max_direct_senders,
             is_partitioned: false,
         }
     }
@@ -216,7 +218,8 @@ impl Follower {
     /// Without a leader the message is dropped; `LeaderChanged` asks for it again.
     pub fn send_to_leader(&self, message: PeerMessage, effects: &mut Effects) {
         if let Some(session) = &self.session {
-            let is_mergeable = matches!(message, PeerMessage::Forward { inbox_name: None, .. });
+            let is_mergeable = self.follower_count > self.max_direct_senders
+                && matches!(message, PeerMessage::Forward { inbox_name: None, .. });
             effects.send(self.relay.get_forward_link().filter(|_| is_mergeable).unwrap_or(session.link), message);
         }
     }

@@ -1,6 +1,6 @@
 //! The stream of committed batches between two followers: this node's subscription to the relay that
-//! the leader has named, and the subscribers for which this node is the relay. Submissions travel the
-//! other way on the same links, so that the leader gets them in few messages.
+//! the leader has named, and the subscribers for which this node is the relay. In a very large cluster,
+//! submissions travel the other way on the same links, so that the leader gets them in few messages.
 
 use std::time::Duration;
 

@@ -12,7 +12,9 @@ const MAX_INBOX_INTERVAL: Duration = Duration::from_millis(250);
 /// Up to this many followers forward each submission at once.
 const MAX_UNPACED_FOLLOWERS: usize = 8;
 /// In a larger cluster a relay, and the leader, each get about this many messages a second from all their senders.
-const MAX_RECEIVED_MESSAGE_RATE: u32 = 4000;
+const MAX_RECEIVED_MESSAGE_RATE: u32 = 8000;
+/// Up to this many followers, the wait for that rate is shorter than the way through a relay.
+pub(crate) const MAX_DIRECT_SENDERS: usize = 32;
 /// With this much in flight, a packet for each submission would cost the leader more than a short wait costs them.
 const BUSY_BYTES: usize = 480 << 10;
 const BUSY_FORWARD_INTERVAL: Duration = Duration::from_millis(1);
@@ -42,8 +44,9 @@ impl Pacing {
             forward_interval: match () {
                 () if is_leader => Duration::ZERO,
                 () if follower_count > MAX_UNPACED_FOLLOWERS => {
-                    let sender_count = follower_count.isqrt() as u64;
-                    let interval = Duration::from_secs(sender_count) / MAX_RECEIVED_MESSAGE_RATE;
+                    let sender_count =
+                        if follower_count > MAX_DIRECT_SENDERS { follower_count.isqrt() } else { follower_count };
+                    let interval = Duration::from_secs(sender_count as u64) / MAX_RECEIVED_MESSAGE_RATE;
                     scale_to_commit_latency(interval.max(BUSY_FORWARD_INTERVAL), cursor)
                 }
                 () if in_flight_bytes >= BUSY_BYTES => BUSY_FORWARD_INTERVAL,

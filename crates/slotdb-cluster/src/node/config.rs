@@ -56,6 +56,8 @@ pub struct NodeTuning {
     pub max_fold_delay: Duration,
     /// The leader streams to at least this many followers itself, and they relay to the rest. At least 2.
     pub min_direct_followers: usize,
+    /// With more followers, each sends its submissions through its relay.
+    pub max_direct_senders: usize,
     /// The leader raises the cluster version once no node of an earlier release has had a link to it for this long.
     pub version_raise_delay: Duration,
     /// The highest version that this node logs. The simulation lowers it for a node that stands for an earlier release.
@@ -102,6 +104,7 @@ impl Default for NodeTuning {
             max_staleness: Duration::from_millis(300),
             max_fold_delay: Duration::from_millis(800),
             min_direct_followers: 4,
+            max_direct_senders: crate::ingress::pacing::MAX_DIRECT_SENDERS,
             version_raise_delay: Duration::from_secs(10),
             max_cluster_version: ClusterVersion::LATEST,
             scheduler_limits: SchedulerLimits::default(),

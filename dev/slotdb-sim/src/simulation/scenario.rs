@@ -254,6 +254,7 @@ fn draw_node_settings(random: &mut Random) -> NodeSettings {
         backlog_bytes: random.choose(&[500, 8000, defaults.backlog_bytes]),
         apply_step_bytes: random.choose(&[0, 4000, defaults.apply_step_bytes]),
         min_direct_followers: 2,
+        max_direct_senders: 3,
         scheduler_limits: draw_scheduler_limits(random),
         ..defaults
     };
