@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::payload::{PayloadCodec, compress_payload, decompress_payload};
 use super::{Entries, Entry, EntryRef, LoggedValue};
 use crate::codec::{DecodeError, encode_value};
 use crate::ids::{EpochId, Position, SlotNumber};
@@ -107,7 +108,7 @@ impl BatchHeader {
     }
 }
 
-/// A batch as it is stored and streamed: `payload` is an LZ4 block of the encoded entries.
+/// A batch as it is stored and streamed: `payload` holds the encoded entries in either [`PayloadCodec`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EncodedBatch {
     pub header: BatchHeader,
@@ -129,8 +130,7 @@ impl EncodedBatch {
         if header.uncompressed_bytes > MAX_UNCOMPRESSED_BYTES {
             return Err(DecodeError::Malformed(format!("a batch claims {} bytes", header.uncompressed_bytes)));
         }
-        let bytes = lz4_flex::block::decompress(&self.payload, header.uncompressed_bytes as usize)
-            .map_err(|error| DecodeError::Malformed(error.to_string()))?;
+        let bytes = decompress_payload(&self.payload, header.uncompressed_bytes as usize)?;
         let batch = Batch::decode(&header, bytes.into())?;
         Ok(SealedBatch { encoded: self, batch: Arc::new(batch) })
     }
@@ -145,10 +145,15 @@ pub struct CompressedEntries {
 
 impl<T: Into<Entries>> From<T> for CompressedEntries {
     fn from(entries: T) -> Self {
-        let entries = entries.into();
+        Self::new(entries.into(), PayloadCodec::Lz4)
+    }
+}
+
+impl CompressedEntries {
+    pub fn new(entries: Entries, codec: PayloadCodec) -> Self {
         let bytes = entries.as_encoded();
         assert!(bytes.len() <= MAX_UNCOMPRESSED_BYTES as usize, "a batch of {} bytes cannot be read back", bytes.len());
-        Self { payload: lz4_flex::block::compress(bytes).into(), uncompressed_bytes: bytes.len() as u32, entries }
+        Self { payload: compress_payload(codec, bytes).into(), uncompressed_bytes: bytes.len() as u32, entries }
     }
 }
 

@@ -7,6 +7,8 @@ pub struct SchedulerLimits {
     /// Below these two sizes, handing work to another thread costs more latency than it saves.
     pub min_prepared_bytes: usize,
     pub min_compressed_bytes: usize,
+    /// From this size a batch's copies lengthen their PUTs, so it is worth the slower compression.
+    pub min_zstd_bytes: usize,
     /// A requested batch does not wait for the workers if they have at most this much that assumes its log time.
     pub max_unawaited_bytes: usize,
     /// The JSON of one submission that the sequencer's thread scans itself. The default takes about a millisecond
@@ -34,7 +36,8 @@ impl Default for SchedulerLimits {
     fn default() -> Self {
         Self {
             min_prepared_bytes: 12 << 10,
-            min_compressed_bytes: 128 << 10,
+            min_compressed_bytes: 64 << 10,
+            min_zstd_bytes: 8 << 10,
             max_unawaited_bytes: 64 << 10,
             max_inline_json_bytes: 64 << 10,
             base_class_cost: 4 << 10,

@@ -280,6 +280,7 @@ fn draw_scheduler_limits(random: &mut Random) -> SchedulerLimits {
     SchedulerLimits {
         min_prepared_bytes,
         max_unawaited_bytes: defaults.max_unawaited_bytes * min_prepared_bytes / defaults.min_prepared_bytes,
+        min_zstd_bytes: 1000,
         min_compressed_bytes: random.choose(&[0, 200, defaults.min_compressed_bytes]),
         max_inline_json_bytes: random.choose(&[0, 2000, defaults.max_inline_json_bytes]),
         base_class_cost: random.choose(&[64, 512, defaults.base_class_cost]),

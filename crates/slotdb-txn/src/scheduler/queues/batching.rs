@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::limits::MAX_INTENT_BYTES;
+use slotdb_format::log::{CompressedEntries, PayloadCodec};
 use slotdb_format::segment::MAX_REFERENCED_BYTES;
 use slotdb_format::time::{Instant, Timestamp};
 
@@ -16,6 +18,8 @@ use crate::scheduler::io::{Job, JobResult, Report, SchedulerOutput};
 
 /// A batch ends with the submission that takes it past this size.
 const MAX_BATCH_BYTES: usize = 4 << 20;
+/// Zstandard would take over 2 ms for a larger batch.
+const MAX_ZSTD_BYTES: usize = 512 << 10;
 
 impl Queues {
     pub(super) fn start_stages(&mut self, now: Instant, sequencer: &Sequencer) {
@@ -81,12 +85,20 @@ impl Queues {
         self.log_share.record_closed_batch(now, sequencer.get_last_position());
         self.background.record_closed_batch(now, sequencer, self.log_share.is_congested);
         let is_offloaded = sequencer.get_open_bytes() >= self.limits.min_compressed_bytes;
+        let is_zstd = (self.limits.min_zstd_bytes..=MAX_ZSTD_BYTES).contains(&sequencer.get_open_bytes())
+            && sequencer.get_catalog().get_cluster_version() >= ClusterVersion::V5;
+        let codec = if is_zstd { PayloadCodec::Zstd } else { PayloadCodec::Lz4 };
         let (time, ranges) = sequencer.close_batch().expect("a due batch has an entry");
         // The interval to the next slot counts from `closed_at`, so the wait for the stages does not lengthen it.
         let closed_at = self.batch_awaited_at.take().unwrap_or(now);
         let number = self.batch_requests.record_closed(closed_at);
         self.is_slot_free = false;
-        let compress = move || Report::Batch { number, closed_at, time, entries: ranges.join_entries().into() };
+        let compress = move || Report::Batch {
+            number,
+            closed_at,
+            time,
+            entries: CompressedEntries::new(ranges.join_entries(), codec),
+        };
         self.outputs.push_back(match is_offloaded {
             true => SchedulerOutput::Compute(Job::new(move || JobResult::Report(compress()))),
             false => SchedulerOutput::Report(compress()),
