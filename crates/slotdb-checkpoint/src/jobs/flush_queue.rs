@@ -1,6 +1,6 @@
 //! Divides the sealed layers after the parent checkpoint into ranges, and runs a flush job for each.
 //!
-//! The range that starts at the parent needs no job: the checkpointer writes its rows with its own changes, so a small
+//! A small range that starts at the parent needs no job: the checkpointer writes its rows with its own changes, so a small
 //! load costs one table for each checkpoint. A job outlives checkpoints until one includes it, and holds back
 //! `settled_below` meanwhile. A checkpoint includes only consecutive ranges, and each ends with a layer.
 
@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use slotdb_format::ids::{CheckpointNumber, Position};
 use slotdb_format::log::{CommittedBatch, LogHead};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_lsm::compaction::MergeDispatcher;
 use slotdb_txn::SealedLayer;
 
 use super::message::{FlushJob, JobOutput};
@@ -23,7 +24,7 @@ use crate::engine::create_tree_head;
 use crate::ports::StorageError;
 use crate::record::CheckpointRecord;
 
-/// The last range gets a job once it has this fraction of `flush_bytes`. Until then, later layers may join it.
+/// A range is large from this fraction of `flush_bytes`. Until the last one is, later layers may join it.
 const MIN_JOB_DIVISOR: usize = 4;
 
 /// Dropping it cancels its jobs.
@@ -98,7 +99,11 @@ impl FlushQueue {
             return Ok(None);
         }
         self.discard_obsolete_jobs(parent, layers);
-        let own_layers = self.select_range(parent_head.position, layers);
+        let first_range = self.select_range(parent_head.position, layers);
+        // Otherwise this node would transfer all values for as long as it keeps up.
+        let is_sent =
+            self.is_large(first_range) && self.is_cheap_to_send(first_range) && self.pool.get_node_count() > 1;
+        let own_layers = if is_sent { &[] } else { first_range };
         let own_batches = collect_batches(own_layers, parent_head)?;
         let mut end = own_layers.last().map_or(parent_head, |layer| layer.get_cursor().head);
         self.start_jobs(end, generation, layers)?;
@@ -171,6 +176,17 @@ impl FlushQueue {
         &layers[..included.count()]
     }
 
+    fn is_large(&self, range: &[Arc<SealedLayer>]) -> bool {
+        range.iter().map(get_flush_bytes).sum::<usize>() >= self.config.flush_bytes / MIN_JOB_DIVISOR
+    }
+
+    fn is_cheap_to_send(&self, range: &[Arc<SealedLayer>]) -> bool {
+        let batches = range.iter().flat_map(|layer| layer.get_batches());
+        let sent_bytes: usize = batches.map(CommittedBatch::get_byte_count).sum();
+        let referenced_bytes: usize = range.iter().map(|layer| layer.get_referenced_bytes()).sum();
+        sent_bytes * 100 <= (sent_bytes + referenced_bytes) * self.config.max_sent_percent
+    }
+
     /// Starts a job for each range of `all_layers` after `start` that has none.
     fn start_jobs(
         &mut self,
@@ -189,20 +205,17 @@ impl FlushQueue {
                 start = last_layer.get_cursor().head;
                 continue;
             };
-            let byte_count: usize = range.iter().map(get_flush_bytes).sum();
-            if range.len() == layers.len() && byte_count < self.config.flush_bytes / MIN_JOB_DIVISOR {
+            if range.len() == layers.len() && !self.is_large(range) {
                 return Ok(());
             }
             let (batches, end) = (collect_batches(range, start)?, last_layer.get_cursor().head);
-            let sent_bytes: usize = batches.iter().map(CommittedBatch::get_byte_count).sum();
-            let referenced_bytes: usize = range.iter().map(|layer| layer.get_referenced_bytes()).sum();
-            let may_be_sent = sent_bytes * 100 <= (sent_bytes + referenced_bytes) * self.config.max_sent_percent;
             let catalog = match layers.last() {
                 Some(newest) if is_planted(PlantedBug::FlushJobUsesLaterTombstones) => newest.get_catalog(),
                 _ => last_layer.get_catalog(),
             };
             let job = FlushJob { start, batches, head: create_tree_head(generation, end, &catalog, None) };
-            let task = maybe_done(self.pool.worker.spawn_task(self.pool.clone().dispatch_flush(job, may_be_sent)));
+            let flush = self.pool.clone().dispatch_flush(job, self.is_cheap_to_send(range));
+            let task = maybe_done(self.pool.worker.spawn_task(flush));
             self.jobs.insert(index, QueuedJob { start: start.position, end: end.position, generation, task });
             start = end;
         }

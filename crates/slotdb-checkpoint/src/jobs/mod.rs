@@ -28,8 +28,8 @@ pub use worker::{JobCounters, JobWorker};
 pub struct JobConfig {
     /// One flush takes the layers that fit this size with their referenced values, and at least one.
     pub flush_bytes: usize,
-    /// A flush may run on another node if its batches, which the request carries, are at most this share of its bytes.
-    /// Above half, sending them takes more of this node's link than writing the result would.
+    /// The nodes take turns at a flush if its batches, which the request carries, are at most this share of its bytes.
+    /// Any other leaves this node only while that has no free slot, since sending it costs about half as much as running it.
     pub max_sent_percent: usize,
 }
 

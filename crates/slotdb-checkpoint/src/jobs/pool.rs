@@ -21,7 +21,7 @@ use slotdb_lsm::compaction::{MergeDispatcher, MergeJob, TableRun};
 use slotdb_lsm::table::TableError;
 
 use super::message::{FlushJob, Job, JobOutput, JobResponse};
-use super::slots::{JobKind, Node, Slots};
+use super::slots::{JobKind, Node, SLOT_COUNTS, Slots};
 use super::{JobNetwork, JobWorker};
 use crate::ports::StorageError;
 
@@ -52,8 +52,9 @@ pub(crate) struct JobPool {
 struct PendingJob<'a, E> {
     kind: JobKind,
     number: u64,
-    /// `None` if the job must run on this node.
-    remote_job: Option<&'a Job>,
+    remote_job: &'a Job,
+    /// Added to the penalty of every other node.
+    remote_penalty: usize,
     /// The encoding of `remote_job`, once an attempt has needed it.
     request: Option<Bytes>,
     /// It is polled only once it has a slot.
@@ -73,17 +74,20 @@ impl JobPool {
         }
     }
 
-    /// Jobs get their slots in the order of the calls.
+    /// Jobs get their slots in the order of the calls. Unless a job `is_cheap_to_send`, it leaves this node only while
+    /// that has no free slot.
     pub(super) fn dispatch_flush(
         self: Arc<Self>,
         job: FlushJob,
-        may_be_sent: bool,
+        is_cheap_to_send: bool,
     ) -> impl Future<Output = Result<JobOutput, StorageError>> + Send + 'static {
         let number = self.job_count.fetch_add(1, Relaxed);
         async move {
-            let remote_job = may_be_sent.then(|| Job::Flush(job.clone()));
+            let remote_job = Job::Flush(job.clone());
+            let remote_penalty = if is_cheap_to_send { 0 } else { SLOT_COUNTS.iter().sum() };
             let local_attempt = self.worker.execute_flush(job).boxed();
-            self.run_job(PendingJob::new(JobKind::Flush, number, remote_job.as_ref(), local_attempt)).await
+            let job = PendingJob::new(JobKind::Flush, number, &remote_job, local_attempt);
+            self.run_job(PendingJob { remote_penalty, ..job }).await
         }
     }
 
@@ -91,9 +95,8 @@ impl JobPool {
     fn run_job<'a, E: Send + 'a>(&'a self, mut job: PendingJob<'a, E>) -> BoxFuture<'a, Result<JobOutput, E>> {
         Box::pin(async move {
             let (kind, attempt_index, tried_addresses) = (job.kind, job.tried_addresses.len(), &job.tried_addresses);
-            let is_remote_allowed = job.remote_job.is_some() && attempt_index < MAX_REMOTE_ATTEMPTS;
-            let slot =
-                self.slots.acquire_slot(kind, job.number, || self.list_nodes(is_remote_allowed, tried_addresses));
+            let remote_penalty = job.remote_penalty;
+            let slot = self.slots.acquire_slot(kind, job.number, || self.list_nodes(remote_penalty, tried_addresses));
             let slot = slot.await;
             self.worker.counters.repeated_count.fetch_add(u64::from(attempt_index > 0), Relaxed);
             let Some(network) = self.network.as_deref() else { return job.local_attempt.await };
@@ -105,12 +108,13 @@ impl JobPool {
                 tracing::debug!(?kind, node, attempt_index, ?duration, byte_count, "a job has finished");
                 self.record_duration(kind, duration)
             };
-            let Some((address, remote_job)) = slot.node.clone().zip(job.remote_job) else {
+            let Some(address) = slot.node.clone() else {
                 return job.local_attempt.await.inspect(record_duration);
             };
 
             self.worker.counters.sent_count.fetch_add(1, Relaxed);
-            let response = network.send_job(&address, job.request.get_or_insert_with(|| remote_job.encode()).clone());
+            let response =
+                network.send_job(&address, job.request.get_or_insert_with(|| job.remote_job.encode()).clone());
             let attempt = pin!(async {
                 let _slot = slot;
                 decode_response(&address, response.await).inspect(record_duration)
@@ -162,27 +166,34 @@ impl JobPool {
 
     /// The nodes for an attempt in order of preference, each with its penalty. This node also writes the checkpoints,
     /// and the follower of the first rank must stay ready for a takeover.
-    fn list_nodes(&self, is_remote_allowed: bool, tried_addresses: &[String]) -> Vec<(Node, usize)> {
+    fn list_nodes(&self, remote_penalty: usize, tried_addresses: &[String]) -> Vec<(Node, usize)> {
+        let is_remote_allowed = tried_addresses.len() < MAX_REMOTE_ATTEMPTS;
         let Some(network) = self.network.as_ref().filter(|_| is_remote_allowed) else { return vec![(None, 0)] };
         let (mut workers, now) = (network.list_workers().into_iter(), network.read_clock());
         let mut suspensions = self.suspensions.lock();
         suspensions.retain(|_, resume_at| *resume_at > now);
         let is_available = |address: &String| !tried_addresses.contains(address) && !suspensions.contains_key(address);
-        let standby = workers.next().filter(is_available).map(|address| (Some(address), 1));
-        workers.rev().filter(is_available).map(|address| (Some(address), 0)).chain([(None, 0)]).chain(standby).collect()
+        let standby = workers.next().filter(is_available).map(|address| (Some(address), remote_penalty + 1));
+        workers
+            .rev()
+            .filter(is_available)
+            .map(|address| (Some(address), remote_penalty))
+            .chain([(None, 0)])
+            .chain(standby)
+            .collect()
     }
 }
 
 impl MergeDispatcher for JobPool {
     fn get_node_count(&self) -> usize {
-        self.list_nodes(true, &[]).len()
+        self.list_nodes(0, &[]).len()
     }
 
     fn dispatch_merge(self: Arc<Self>, job: MergeJob) -> BoxFuture<'static, Result<TableRun, TableError>> {
         Box::pin(async move {
             let (number, remote_job) = (self.job_count.fetch_add(1, Relaxed), Job::Merge(job.clone()));
             let local_attempt = self.worker.execute_merge(job).boxed();
-            let job = PendingJob::new(JobKind::Merge, number, Some(&remote_job), local_attempt);
+            let job = PendingJob::new(JobKind::Merge, number, &remote_job, local_attempt);
             self.run_job(job).map_ok(|output| output.run).await
         })
     }
@@ -192,10 +203,10 @@ impl<'a, E> PendingJob<'a, E> {
     fn new(
         kind: JobKind,
         number: u64,
-        remote_job: Option<&'a Job>,
+        remote_job: &'a Job,
         local_attempt: BoxFuture<'a, Result<JobOutput, E>>,
     ) -> Self {
-        Self { kind, number, remote_job, request: None, local_attempt, tried_addresses: Vec::new() }
+        Self { kind, number, remote_job, remote_penalty: 0, request: None, local_attempt, tried_addresses: Vec::new() }
     }
 }
 

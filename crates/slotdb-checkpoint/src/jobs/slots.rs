@@ -1,6 +1,6 @@
 //! Bounds the jobs that the checkpointer runs on each node. The oldest waiting job gets the next free slot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::task::{Poll, Waker};
 
 use futures::future::poll_fn;
@@ -8,6 +8,8 @@ use parking_lot::Mutex;
 
 /// For each [`JobKind`]. A flush holds about twice its size in memory, and a merge up to 160 MB.
 pub(super) const SLOT_COUNTS: [usize; 2] = [2, 6];
+/// Bounds the memory for nodes that have left.
+const MAX_RECENT_NODES: usize = 256;
 
 /// Each kind has its own slots, so no merge delays a flush.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +28,8 @@ pub(super) struct Slots(Mutex<State>);
 struct State {
     /// The node and kind of each slot in use.
     used: Vec<(Node, JobKind)>,
+    /// For each kind, the nodes that have had a slot, least recent first.
+    recent_nodes: [VecDeque<Node>; 2],
     /// For each kind, by job number.
     waiters: [BTreeMap<u64, Waker>; 2],
 }
@@ -45,7 +49,8 @@ struct Waiter<'a> {
 }
 
 impl Slots {
-    /// A slot on the first of `list_nodes()` for which the number of its jobs plus its penalty is lowest.
+    /// A slot on the one of `list_nodes()` for which the number of its jobs plus its penalty is lowest. Equal nodes take
+    /// turns, so each carries the same share of the bytes even if one job runs at a time.
     /// It waits while a job of a lower `job_number` does.
     pub async fn acquire_slot(
         &self,
@@ -56,8 +61,8 @@ impl Slots {
         let _waiter = Waiter { slots: self, kind, job_number };
         poll_fn(|context| {
             let nodes = list_nodes();
-            let State { used, waiters } = &mut *self.0.lock();
-            let waiters = &mut waiters[kind as usize];
+            let State { used, recent_nodes, waiters } = &mut *self.0.lock();
+            let (recent_nodes, waiters) = (&mut recent_nodes[kind as usize], &mut waiters[kind as usize]);
             waiters.insert(job_number, context.waker().clone());
             let is_oldest = waiters.keys().next() == Some(&job_number);
             let has_free_slot = |node: &Node| {
@@ -65,9 +70,13 @@ impl Slots {
             };
             let count_jobs = |node: &Node| used.iter().filter(|slot| slot.0 == *node).count();
             let free_nodes = nodes.into_iter().filter(|(node, _)| is_oldest && has_free_slot(node));
-            let Some((node, _)) = free_nodes.min_by_key(|(node, penalty)| count_jobs(node) + penalty) else {
-                return Poll::Pending;
+            let get_order = |(node, penalty): &(Node, usize)| {
+                (count_jobs(node) + penalty, *penalty, recent_nodes.iter().position(|recent| recent == node))
             };
+            let Some((node, _)) = free_nodes.min_by_key(get_order) else { return Poll::Pending };
+            recent_nodes.retain(|recent| *recent != node);
+            recent_nodes.push_back(node.clone());
+            recent_nodes.drain(..recent_nodes.len().saturating_sub(MAX_RECENT_NODES));
             used.push((node.clone(), kind));
             Poll::Ready(Slot { slots: self, kind, node })
         })
@@ -115,6 +124,15 @@ mod tests {
         let used: Vec<_> = std::iter::from_fn(|| acquire_slot(JobKind::Flush)).collect();
         assert_eq!(Vec::from_iter(used.iter().map(|slot| slot.node.is_some())), [false, false, true, true]);
         assert!(acquire_slot(JobKind::Merge).is_some(), "merges have their own slots");
+    }
+
+    #[test]
+    fn idle_nodes_take_turns() {
+        let nodes = [None, Some("first".to_owned()), Some("second".to_owned())];
+        let (slots, list_nodes) = (Slots::default(), || nodes.iter().map(|node| (node.clone(), 0)).collect());
+        for expected in nodes.iter().cycle().take(7) {
+            assert_eq!(&slots.acquire_slot(JobKind::Flush, 0, list_nodes).now_or_never().unwrap().node, expected);
+        }
     }
 
     #[test]

@@ -57,6 +57,15 @@ impl Compaction {
         let outputs = context.run_tasks(tasks, PARALLELISM * node_count).await?;
 
         let Self { mut runs, span, is_tier_merge, .. } = self;
+        let new_tables = outputs.iter().flatten().filter(|(name, _)| name.generation == context.generation);
+        let (written_bytes, keyspaces) = (sum_table_bytes(new_tables), span.start.keyspace..span.end.keyspace);
+        tracing::debug!(
+            is_tier_merge,
+            run_count = runs.len(),
+            written_bytes,
+            ?keyspaces,
+            "a compaction step has finished"
+        );
         for run in &mut runs {
             run.retain(|(_, info)| info.last_key < span.start || info.first_key >= span.end);
         }

@@ -21,6 +21,8 @@ const BURST_DURATION: Duration = Duration::from_millis(10);
 
 /// One refusal in 4, so that these requests are not limited while client reads keep the store at one in 8.
 const URGENT_STEPS: RateSteps = RateSteps { increase: 8.0, decrease: 24.0 };
+/// One refusal in 6, for the same reason. If client reads could take these requests, they would stop all writes.
+const MAINTENANCE_STEPS: RateSteps = RateSteps { increase: 6.0, decrease: 30.0 };
 /// One refusal in 8 is more than a store's sporadic errors, which a lower rate would not prevent.
 const FOREGROUND_STEPS: RateSteps = RateSteps { increase: 4.0, decrease: 28.0 };
 /// One refusal in 64.
@@ -37,18 +39,21 @@ pub(crate) struct RateSteps {
 pub(crate) enum RequestClass {
     /// A read that a small write or the node's progress waits for.
     Urgent,
+    /// A node's read for a flush, a merge or its caches. They are few, and writes or many other reads depend on them.
+    Maintenance,
     /// Any other read that a client waits for.
     Foreground,
-    /// Compaction, warming, and the objects of a checkpoint.
+    /// An upload of a table or a checkpoint, and the bulk reads of a process that is not a node.
     Background,
 }
 
 #[derive(Debug)]
 pub(crate) struct RateLimits {
     urgent: RateLimiter,
+    maintenance: RateLimiter,
     foreground: RateLimiter,
     background: RateLimiter,
-    /// No background request starts before this time.
+    /// No background or maintenance request starts before this time.
     paused_until: watch::Sender<Option<Instant>>,
 }
 
@@ -56,6 +61,7 @@ impl Default for RateLimits {
     fn default() -> Self {
         Self {
             urgent: RateLimiter::new(RATE_RANGE, URGENT_STEPS),
+            maintenance: RateLimiter::new(RATE_RANGE, MAINTENANCE_STEPS),
             foreground: RateLimiter::new(RATE_RANGE, FOREGROUND_STEPS),
             background: RateLimiter::new(RATE_RANGE, BACKGROUND_STEPS),
             paused_until: watch::Sender::default(),
@@ -67,6 +73,7 @@ impl RateLimits {
     pub fn get_limiter(&self, class: RequestClass) -> &RateLimiter {
         match class {
             RequestClass::Urgent => &self.urgent,
+            RequestClass::Maintenance => &self.maintenance,
             RequestClass::Foreground => &self.foreground,
             RequestClass::Background => &self.background,
         }
@@ -78,16 +85,16 @@ impl RateLimits {
         class: RequestClass,
         attempt: impl Future<Output = Result<T, E>>,
     ) -> Result<T, BucketError> {
-        if let RequestClass::Background = class {
+        if let RequestClass::Maintenance | RequestClass::Background = class {
             self.wait_until_resumed().await;
         }
         self.get_limiter(class).acquire_permit().await;
         let result = attempt.await.map_err(Into::into);
         let is_refused = result.as_ref().is_err_and(BucketError::is_throttled);
         match class {
-            RequestClass::Urgent => {
-                [&self.urgent, &self.foreground].iter().for_each(|limiter| limiter.record_response(is_refused))
-            }
+            RequestClass::Urgent | RequestClass::Maintenance => [self.get_limiter(class), &self.foreground]
+                .iter()
+                .for_each(|limiter| limiter.record_response(is_refused)),
             RequestClass::Foreground => self.foreground.record_response(is_refused),
             RequestClass::Background => {}
         }
@@ -213,6 +220,15 @@ mod tests {
         run_load([urgent, foreground], create_limited_store()).await;
         let [[accepted, _], [foreground_count, _]] = run_load([urgent, foreground], create_limited_store()).await;
         assert!(accepted > 5000 && foreground_count < 300, "urgent: {accepted}; foreground: {foreground_count}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn client_reads_yield_the_limit_to_flushes_and_merges() {
+        let limits = RateLimits::default();
+        let limiters = [RequestClass::Maintenance, RequestClass::Foreground].map(|class| limits.get_limiter(class));
+        run_load(limiters, create_limited_store()).await;
+        let [[accepted, _], [foreground_count, _]] = run_load(limiters, create_limited_store()).await;
+        assert!(accepted > 5000 && foreground_count < 300, "maintenance: {accepted}; foreground: {foreground_count}");
     }
 
     #[tokio::test(start_paused = true)]

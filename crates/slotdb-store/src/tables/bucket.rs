@@ -69,6 +69,10 @@ pub async fn read_budgeted_range(
     let class = match priority {
         ReadPriority::SmallWrite => RequestClass::Urgent,
         ReadPriority::Interactive | ReadPriority::Bulk => RequestClass::Foreground,
+        // Only a node has transfer windows.
+        ReadPriority::Warming | ReadPriority::Background if client.transfer_windows.is_some() => {
+            RequestClass::Maintenance
+        }
         ReadPriority::Warming | ReadPriority::Background => RequestClass::Background,
     };
     let read_part = |start: u64| async move {
@@ -80,7 +84,7 @@ pub async fn read_budgeted_range(
             Some(windows) => windows.download.run_transfer(end - start, get).await,
             None => get.await,
         };
-        if !matches!(class, RequestClass::Background) {
+        if priority < ReadPriority::Warming {
             client.counters.count_cache_miss(started_at.elapsed());
         }
         result

@@ -99,7 +99,7 @@ fn get_count(counter: &AtomicU64) -> u64 {
 }
 
 impl TestCluster {
-    /// Each layer after the first of a checkpoint is a job.
+    /// Each layer is a job, except the first of a checkpoint if that is costly to send.
     async fn create(behaviour: Behaviour, max_sent_percent: usize) -> Self {
         let mut database = TestDatabase::create().await;
         let (own_counters, worker_counters) = (Arc::default(), Arc::default());
@@ -111,16 +111,20 @@ impl TestCluster {
         Self { database, network, own_counters, worker_counters }
     }
 
-    /// Publishes four layers in each round, which overwrite and delete each other's rows.
     async fn run_rounds(&mut self, round_count: usize) {
         for _ in 0..round_count {
-            for _ in 0..4 {
-                self.database.write_batches(4).await;
-                self.database.state.seal_layer(self.database.cursor);
-            }
-            self.database.publish_and_collect().await;
-            self.database.assert_recoverable().await;
+            self.run_round(4).await;
         }
+    }
+
+    /// Publishes `layer_count` layers, which overwrite and delete each other's rows.
+    async fn run_round(&mut self, layer_count: usize) {
+        for _ in 0..layer_count {
+            self.database.write_batches(4).await;
+            self.database.state.seal_layer(self.database.cursor);
+        }
+        self.database.publish_and_collect().await;
+        self.database.assert_recoverable().await;
     }
 }
 
@@ -129,17 +133,29 @@ async fn another_node_flushes_and_merges() {
     let mut cluster = TestCluster::create(Behaviour::Execute, 100).await;
     cluster.run_rounds(6).await;
     let TestCluster { own_counters, worker_counters, .. } = &cluster;
-    assert_eq!(get_count(&own_counters.flush_count) + get_count(&worker_counters.flush_count), 6 * 3);
-    assert!(get_count(&worker_counters.flush_count) > 0 && get_count(&worker_counters.merge_count) > 0);
+    assert_eq!(get_count(&own_counters.flush_count) + get_count(&worker_counters.flush_count), 6 * 4);
+    assert!(get_count(&worker_counters.flush_count) >= 6 * 2 && get_count(&worker_counters.merge_count) > 0);
     assert_eq!(get_count(&own_counters.repeated_count), 0);
 }
 
 #[tokio::test]
-async fn a_flush_of_inline_values_stays_on_the_checkpointer() {
+async fn a_flush_of_inline_values_stays_on_the_checkpointer_while_it_has_a_free_slot() {
     let mut cluster = TestCluster::create(Behaviour::Execute, JobConfig::default().max_sent_percent).await;
-    cluster.run_rounds(2).await;
-    assert_eq!(get_count(&cluster.own_counters.flush_count), 2 * 3);
+    cluster.run_round(3).await;
+    assert_eq!(get_count(&cluster.own_counters.flush_count), 2);
     assert_eq!(get_count(&cluster.worker_counters.flush_count), 0);
+}
+
+#[tokio::test]
+async fn a_single_large_range_is_flushed_by_each_node_in_turn() {
+    let mut cluster = TestCluster::create(Behaviour::Execute, 100).await;
+    for _ in 0..2 {
+        cluster.run_round(1).await;
+    }
+    assert_eq!(
+        [&cluster.own_counters, &cluster.worker_counters].map(|counters| get_count(&counters.flush_count)),
+        [1, 1]
+    );
 }
 
 #[tokio::test]
