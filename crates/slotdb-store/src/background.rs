@@ -19,7 +19,17 @@ const MAX_ENGINE_THREADS: usize = 8;
 
 /// An engine with threads of its own, which end when it is dropped.
 pub fn start_engine(cache: Arc<TableCache>, config: TreeConfig) -> Result<Engine, StorageError> {
-    let spawners = [start_threads("flush")?, start_threads("compaction")?];
+    start_limited_engine(cache, config, 1)
+}
+
+/// As [`start_engine`], with one flush thread and one compaction thread for each `cores_per_thread` cores.
+pub(crate) fn start_limited_engine(
+    cache: Arc<TableCache>,
+    config: TreeConfig,
+    cores_per_thread: usize,
+) -> Result<Engine, StorageError> {
+    let start_pool = |thread_name| start_limited_threads(thread_name, cores_per_thread);
+    let spawners = [start_pool("flush")?, start_pool("compaction")?];
     Ok(Engine::new(TreeWriter::new(config, cache, spawners, rand::random())))
 }
 
@@ -53,7 +63,12 @@ pub fn start_checkpointer(
 
 /// The threads end when the last clone of the result is dropped.
 pub fn start_threads(thread_name: &str) -> Result<Spawner, StorageError> {
-    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).clamp(2, MAX_ENGINE_THREADS);
+    start_limited_threads(thread_name, 1)
+}
+
+fn start_limited_threads(thread_name: &str, cores_per_thread: usize) -> Result<Spawner, StorageError> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let thread_count = (core_count / cores_per_thread).clamp(2, MAX_ENGINE_THREADS);
     Ok(Arc::new(BackgroundRuntime::new(thread_name, thread_count)?))
 }
 

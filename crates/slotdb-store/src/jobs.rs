@@ -9,7 +9,11 @@ use slotdb_lsm::compaction::TreeConfig;
 use slotdb_lsm::segments::SegmentReader;
 use slotdb_lsm::table::TableCache;
 
-use crate::{ObjectClient, create_worker, start_engine};
+use crate::background::start_limited_engine;
+use crate::{ObjectClient, create_worker};
+
+/// A job has work for every core at once, and a request that wakes on a busy core waits for a time slice.
+const CORES_PER_THREAD: usize = 4;
 
 pub struct JobService {
     client: ObjectClient,
@@ -61,7 +65,8 @@ impl JobService {
         if let Some(worker) = &*worker {
             return Ok(worker.clone());
         }
-        let (engine, store) = (start_engine(self.cache.clone(), self.tree_config)?, Arc::new(self.client.clone()));
+        let engine = start_limited_engine(self.cache.clone(), self.tree_config, CORES_PER_THREAD)?;
+        let store = Arc::new(self.client.clone());
         Ok(worker
             .insert(create_worker(
                 &engine,

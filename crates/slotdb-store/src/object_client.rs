@@ -21,12 +21,13 @@ use slotdb_format::store::{
     INBOX_DIRECTORY, ObjectName, PutCondition, StoreRequest, StoreResponse, StoredObject, ZONAL_BUCKET_DIRECTORY,
 };
 use slotdb_format::time::KEY_WRITE_INTERVAL;
-use tokio::runtime::Handle;
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::bucket::counters::RequestCounters;
+use crate::bucket::pacing::Pace;
 use crate::bucket::rate_limits::{RateLimits, RequestClass};
 use crate::bucket::retry::{Access, Backoff, attempt_put, retry_transient_errors};
 use crate::bucket::{parse_inbox_path, to_stored_object};
@@ -58,6 +59,7 @@ pub struct ObjectClient {
     floor_due_at: Option<Arc<Mutex<Instant>>>,
     /// Without them, background transfers may take the whole link.
     pub(crate) transfer_windows: Option<Arc<TransferWindows>>,
+    pub(crate) pace: Pace,
     /// See [`Self::with_substitute_floor`].
     substitute_floor: Option<Floor>,
 }
@@ -77,6 +79,7 @@ impl ObjectClient {
             is_regional_only: false,
             floor_due_at: None,
             transfer_windows: None,
+            pace: Pace::default(),
             substitute_floor: None,
         }
     }
@@ -86,7 +89,7 @@ impl ObjectClient {
     pub fn from_bucket(bucket: &Bucket) -> Self {
         let zonal_buckets = Some(ZonalBuckets::new(bucket.clone()));
         let (rate_limits, counters) = (bucket.rate_limits.clone(), bucket.counters.clone());
-        Self { rate_limits, counters, zonal_buckets, ..Self::new(bucket.get_object_store()) }
+        Self { rate_limits, counters, zonal_buckets, pace: bucket.pace.clone(), ..Self::new(bucket.get_object_store()) }
     }
 
     /// Makes the tasks of `slotdb_backup` read the regional bucket alone, which lacks the latest zonal commits.
@@ -168,7 +171,8 @@ impl ObjectClient {
     ) -> Result<(), StorageError> {
         let (store, rate_limits, path) = (self.store.clone(), self.rate_limits.clone(), Path::from(path));
         self.run_request(async move {
-            let put = || attempt_put(&*store, &path, payload.clone(), condition.clone());
+            let is_large = payload.content_length() as u64 >= MIN_WINDOW_UPLOAD_BYTES;
+            let put = || poll_off_worker(is_large, attempt_put(&*store, &path, payload.clone(), condition.clone()));
             retry_transient_errors(Access::Write, || rate_limits.run_attempt(RequestClass::Background, put()))
                 .await
                 .map_err(|error| match error {
@@ -190,7 +194,10 @@ impl ObjectClient {
             let byte_count = payload.content_length() as u64;
             let put = client.put_payload(&path, payload, PutCondition::Overwrite);
             match client.transfer_windows.as_ref().filter(|_| byte_count >= MIN_WINDOW_UPLOAD_BYTES) {
-                Some(windows) => windows.upload.run_transfer(byte_count, put).await,
+                Some(windows) => {
+                    windows.upload.queue.wait_for_turn(&client.pace, byte_count).await;
+                    windows.upload.run_transfer(byte_count, put).await
+                }
                 None => put.await,
             }
         });
@@ -287,6 +294,16 @@ impl CheckpointBucket for ObjectClient {
         let deletion = delete_paths(self.store.clone(), paths.into_iter().map(Path::from).collect());
         self.run_request(deletion.map_err(to_storage_error)).await
     }
+}
+
+/// If `is_slow_to_poll`, the other tasks of this thread move to another while `future` is polled. The checksum of a table
+/// takes 20 ms, for which the PUTs of segments must not wait.
+async fn poll_off_worker<F: Future>(is_slow_to_poll: bool, future: F) -> F::Output {
+    if !is_slow_to_poll || Handle::current().runtime_flavor() != RuntimeFlavor::MultiThread {
+        return future.await;
+    }
+    let mut future = std::pin::pin!(future);
+    std::future::poll_fn(|context| tokio::task::block_in_place(|| future.as_mut().poll(context))).await
 }
 
 fn is_abort_list_path(path: &Path) -> bool {

@@ -160,6 +160,11 @@ impl CheckpointService {
         self.shared.applied_position.store(position.0, Ordering::Relaxed);
     }
 
+    /// Records the unsaved state as a share of its limit, which sets the pace of this node's jobs.
+    pub fn record_backlog(&self, backlog_share: f64) {
+        self.shared.client.pace.record_backlog(backlog_share);
+    }
+
     /// Handles `Output::ReloadCheckpoint` without blocking.
     pub fn reload_checkpoint(&self) {
         self.shared.is_reload_requested.store(true, Ordering::Relaxed);

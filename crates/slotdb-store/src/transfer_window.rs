@@ -2,13 +2,16 @@
 //!
 //! A full link is shared by connection, so 128 background GETs leave the log and each client a 130th of it. A window
 //! bounds the transfers of one direction. It shrinks with each one that the link has delayed, and otherwise grows, so
-//! it settles just above the size that fills the link. `journal/jobs.md` has measurements.
+//! it settles just above the size that fills the link. That matters only on a link that is slower than the pace of
+//! `bucket::pacing`. `journal/jobs.md` has measurements.
 
 use std::ops::RangeInclusive;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
+
+use crate::bucket::pacing::TransferQueue;
 
 /// A transfer is delayed if its connection gets less than this, which suffices for a node's stream of the log.
 const MIN_BYTES_PER_SECOND: f64 = 10e6;
@@ -31,6 +34,8 @@ pub(crate) struct TransferWindows {
 
 #[derive(Debug)]
 pub(crate) struct TransferWindow {
+    /// A transfer waits here before it waits for the window.
+    pub queue: TransferQueue,
     permits: Semaphore,
     state: Mutex<WindowState>,
 }
@@ -71,7 +76,7 @@ impl TransferWindow {
             latency: Baseline::default(),
             seconds_per_byte: Baseline::default(),
         };
-        Self { permits: Semaphore::new(min_size), state: Mutex::new(state) }
+        Self { queue: TransferQueue::default(), permits: Semaphore::new(min_size), state: Mutex::new(state) }
     }
 
     /// Starts `transfer` once the window has room. The caller must keep polling it.

@@ -424,6 +424,10 @@ impl Ingress {
         &mut self.forward_queue.segments
     }
 
+    pub fn get_backlog_share(&self) -> f64 {
+        self.forward_queue.segments.backlog_share
+    }
+
     /// Forwards the writes that have left the segment writer.
     fn run_segment_writer(&mut self, now: Instant, node_count: usize, replica: &Replica, effects: &mut Effects) {
         self.forward_queue.segments.run_due_work(now, node_count, replica, effects);

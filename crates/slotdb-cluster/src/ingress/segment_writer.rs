@@ -72,6 +72,8 @@ pub(crate) struct SegmentWriter {
     /// The urgent writes, and the others.
     queues: [SubmissionQueue; 2],
     max_state_bytes: usize,
+    /// What waits for a checkpoint, as a share of the size at which writes start to wait or are refused.
+    pub backlog_share: f64,
     groups: BTreeMap<u64, Group>,
     /// Numbers groups and attempts.
     last_number: u64,
@@ -94,6 +96,7 @@ impl SegmentWriter {
             budget: InlineBudget::default(),
             queues: Default::default(),
             max_state_bytes: config.tuning.max_memory_state_bytes,
+            backlog_share: 0.0,
             groups: BTreeMap::new(),
             last_number: 0,
             next_group_at: Instant(0),
@@ -123,6 +126,13 @@ impl SegmentWriter {
         self.is_enabled = self.policy.is_some() && is_allowed && replica.log_time > Timestamp(0);
         self.log_time = replica.log_time.max(replica.get_cursor().head.time);
         self.budget.update_share(now, node_count);
+        let unflushed_share = replica.get_unflushed_bytes() as f64 / self.get_max_unflushed_bytes(node_count) as f64;
+        let memory_share = replica.state.get_memory_bytes() as f64 / self.max_state_bytes as f64;
+        self.backlog_share = unflushed_share.max(memory_share) * 4.0 / 3.0;
+    }
+
+    fn get_max_unflushed_bytes(&self, node_count: usize) -> usize {
+        (self.max_state_bytes / 3).saturating_mul(node_count.max(4))
     }
 
     pub fn run_due_work(&mut self, now: Instant, node_count: usize, replica: &Replica, effects: &mut Effects) {
@@ -162,7 +172,7 @@ impl SegmentWriter {
         if self.queues.iter().all(SubmissionQueue::is_empty) || self.groups.len() >= MAX_IN_FLIGHT_COUNT {
             return None;
         }
-        let max_bytes = (self.max_state_bytes / 3).saturating_mul(node_count.max(4));
+        let max_bytes = self.get_max_unflushed_bytes(node_count);
         let [urgent, other] = &mut self.queues;
         let unflushed_bytes = replica.get_unflushed_bytes();
         let other = Some(other).filter(|_| unflushed_bytes <= max_bytes / 4 * 3);

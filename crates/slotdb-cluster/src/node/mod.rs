@@ -210,6 +210,11 @@ impl Node {
         self.replica.get_unflushed_bytes()
     }
 
+    /// What waits for a checkpoint, as a share of the size at which writes start to wait or are refused.
+    pub fn get_backlog_share(&self) -> f64 {
+        self.ingress.get_backlog_share()
+    }
+
     /// The end of the log that this node has applied.
     pub fn get_log_head(&self) -> LogHead {
         self.replica.get_cursor().head

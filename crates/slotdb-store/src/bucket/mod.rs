@@ -17,6 +17,7 @@ mod listing;
 mod measurement;
 mod mirror;
 mod options;
+pub(crate) mod pacing;
 mod probe;
 mod probe_paths;
 #[cfg(test)]
@@ -74,6 +75,7 @@ use counters::RequestCounters;
 use direct_store::DirectStore;
 use environment::Environment;
 use options::BucketClass;
+use pacing::Pace;
 use providers::Stores;
 use rate_limits::RateLimits;
 use routed_store::RoutedStore;
@@ -99,6 +101,7 @@ pub struct Bucket {
     sends_md5: Arc<AtomicBool>,
     pub(crate) counters: Arc<RequestCounters>,
     pub(crate) rate_limits: Arc<RateLimits>,
+    pub(crate) pace: Pace,
     request_timeout: Duration,
     slot_downloads: Arc<SlotDownloads>,
     clock: StoreClock,
@@ -127,7 +130,7 @@ impl Bucket {
         let connector = Connector::new(options.request_timeout, clock.clone(), environment.has_proxy());
         let Stores { log_store, bulk_store, direct_stores } =
             providers::create_stores(&options, class, &connector, environment)?;
-        let Connector { counters, sends_md5, .. } = connector;
+        let Connector { counters, sends_md5, pace, .. } = connector;
         let request_timeout = options.request_timeout;
         Ok(Self {
             options: Arc::new(options),
@@ -139,6 +142,7 @@ impl Bucket {
             sends_md5,
             counters,
             rate_limits: Arc::default(),
+            pace,
             request_timeout,
             slot_downloads: Arc::default(),
             clock,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::stream;
+use futures::{FutureExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use object_store::aws::AwsCredentialProvider;
 use object_store::azure::AzureCredentialProvider;
@@ -15,17 +15,23 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody, HttpService,
 };
 use object_store::{ClientConfigKey, ClientOptions};
+use percent_encoding::percent_decode_str;
+use reqwest::header::CONTENT_LENGTH;
+use slotdb_checkpoint::ARCHIVE_DIRECTORY;
+use slotdb_lsm::table::TABLE_DIRECTORY;
 
 use super::checksum::{DamagedUpload, add_content_md5, damage_body};
 use super::counters::RequestCounters;
 use super::http_client::{create_http_client, is_loopback_host};
 use super::http_errors::{add_causes, create_invalid_request_error};
 use super::listing::omit_foreign_keys;
+use super::pacing::Pace;
 use super::request_kind::RequestKind;
 use super::responses::{check_not_found, check_redirect, redact_response};
 use super::signature::{renew_azure_signature, renew_s3_signature};
 use super::store_clock::StoreClock;
 use super::success::ExpectedResponse;
+use crate::transfer_window::MIN_WINDOW_UPLOAD_BYTES;
 
 /// The progress of an upload is not visible, so its timeout grows with its size at this rate.
 const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 5e5;
@@ -41,6 +47,8 @@ pub(super) struct Connector {
     pub server: Server,
     /// Whether each PUT gets `Content-MD5`.
     pub sends_md5: Arc<AtomicBool>,
+    /// That of large tables and archive objects.
+    pub pace: Pace,
     /// Whether the environment names a proxy for all programs.
     has_proxy: bool,
 }
@@ -58,7 +66,15 @@ pub(super) enum Server {
 impl Connector {
     pub fn new(request_timeout: Duration, clock: StoreClock, has_proxy: bool) -> Self {
         let (stall_timeout, server) = (request_timeout * STALL_TIMEOUT_FACTOR, Server::CredentialSource);
-        Self { counters: Arc::default(), clock, stall_timeout, server, sends_md5: Arc::default(), has_proxy }
+        Self {
+            counters: Arc::default(),
+            clock,
+            stall_timeout,
+            server,
+            sends_md5: Arc::default(),
+            pace: Pace::default(),
+            has_proxy,
+        }
     }
 
     pub fn with_server(&self, server: Server) -> Self {
@@ -68,9 +84,9 @@ impl Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = HttpClient::new(create_http_client(options, true)?);
+        let client = create_http_client(options, true)?;
         let loopback_client = match self.has_proxy || options.get_config_value(&ClientConfigKey::ProxyUrl).is_some() {
-            true => HttpClient::new(create_http_client(options, false)?),
+            true => create_http_client(options, false)?,
             false => client.clone(),
         };
         Ok(HttpClient::new(Service { client, loopback_client, connector: self.clone() }))
@@ -79,9 +95,9 @@ impl HttpConnector for Connector {
 
 #[derive(Debug)]
 struct Service {
-    client: HttpClient,
+    client: reqwest::Client,
     /// Uses no proxy, for which a loopback address would be its own machine.
-    loopback_client: HttpClient,
+    loopback_client: reqwest::Client,
     connector: Connector,
 }
 
@@ -132,13 +148,40 @@ impl Service {
         let client =
             if request.uri().host().is_some_and(is_loopback_host) { &self.loopback_client } else { &self.client };
         let upload_time = Duration::from_secs_f64(request.body().content_length() as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
-        run_with_timeout(self.connector.stall_timeout + upload_time, client.execute(request)).await?.map_err(add_causes)
+        let pace = &self.connector.pace;
+        let response = match pace.is_limited() && is_job_upload(&request) {
+            true => send_paced_request(client, request, pace.clone()).boxed(),
+            false => client.call(request),
+        };
+        run_with_timeout(self.connector.stall_timeout + upload_time, response).await?.map_err(add_causes)
     }
 
     async fn read_response(&self, response: HttpResponse) -> Result<HttpResponse, HttpError> {
         check_redirect(&response)?;
         redact_response(response.map(|body| read_body(body, self.connector.clone()))).await
     }
+}
+
+fn is_job_upload(request: &HttpRequest) -> bool {
+    request.body().content_length() as u64 >= MIN_WINDOW_UPLOAD_BYTES && {
+        let path = percent_decode_str(request.uri().path()).decode_utf8_lossy();
+        path.rsplit('/').nth(1).is_some_and(|directory| [TABLE_DIRECTORY, ARCHIVE_DIRECTORY].contains(&directory))
+    }
+}
+
+/// The body of an [`HttpRequest`] cannot wait, so this bypasses the adapter of `object_store`. Every error is transient.
+async fn send_paced_request(
+    client: &reqwest::Client,
+    request: HttpRequest,
+    pace: Pace,
+) -> Result<HttpResponse, HttpError> {
+    let convert_error = |error: reqwest::Error| HttpError::new(HttpErrorKind::Request, error.without_url());
+    let (mut head, body) = request.into_parts();
+    head.headers.insert(CONTENT_LENGTH, body.content_length().into());
+    let body = reqwest::Body::wrap_stream(pace.limit_body(body.into_data_stream()));
+    let request = client.request(head.method, head.uri.to_string()).headers(head.headers).body(body);
+    let response: http::Response<reqwest::Body> = request.send().await.map_err(convert_error)?.into();
+    Ok(response.map(|body| HttpResponseBody::new(body.map_err(convert_error))))
 }
 
 /// Counts the bytes of `body`, and fails it if it stalls.

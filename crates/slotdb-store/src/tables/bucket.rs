@@ -78,9 +78,13 @@ pub async fn read_budgeted_range(
     let read_part = |start: u64| async move {
         let end = range.end.min(start + MAX_REQUEST_BYTES);
         let started_at = Instant::now();
+        let windows = client.transfer_windows.as_ref().filter(|_| priority == ReadPriority::Background);
+        if let Some(windows) = windows {
+            windows.download.queue.wait_for_turn(&client.pace, end - start).await;
+        }
         let _permit = budget.reserve_bytes(end - start).await;
         let get = client.get_object_range(path, start..end, class);
-        let result = match client.transfer_windows.as_ref().filter(|_| matches!(priority, ReadPriority::Background)) {
+        let result = match windows {
             Some(windows) => windows.download.run_transfer(end - start, get).await,
             None => get.await,
         };
