@@ -23,6 +23,7 @@ use slotdb_format::store::{
 use slotdb_format::time::KEY_WRITE_INTERVAL;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{Mutex, Semaphore};
+use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -160,6 +161,10 @@ impl ObjectClient {
         request: impl Future<Output = T> + Send + 'static,
     ) -> AbortOnDropHandle<T> {
         AbortOnDropHandle::new(self.runtime.spawn(request))
+    }
+
+    pub(crate) fn spawn_blocking<T: Send + 'static>(&self, task: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
+        self.runtime.spawn_blocking(task)
     }
 
     /// [`CheckpointBucket::put_object`] for an object in several chunks.

@@ -89,6 +89,7 @@ impl CheckpointService {
         let cache = create_table_cache(client.clone(), &config);
         let record = read_newest(&client).await?.record;
         let reader = record.open_reader(&cache)?;
+        cache.release_written_tables(&[], record.engine.settled_below);
         let checkpoint = record.to_checkpoint(reader.clone());
 
         let default_ms = u64::try_from(config.history_retention.as_millis()).unwrap_or(u64::MAX);
@@ -311,6 +312,7 @@ async fn open_newer_checkpoint(shared: &Shared) -> Result<Option<Arc<TableReader
     }
     let record = Arc::new(read_newest(&shared.client).await?.record);
     let reader = record.open_reader(&shared.cache)?;
+    shared.cache.release_written_tables(&record.engine.tables, record.engine.settled_below);
     shared.history.observe_checkpoint(record.clone());
     shared.newest.send_replace(record);
     Ok(Some(reader))

@@ -192,7 +192,12 @@ impl Input {
     fn create_cursors(&mut self, context: &JobContext) {
         for table in self.tables.iter().take(2).skip(self.cursors.len()) {
             let (start, end) = (Some(self.span.start.clone()), Some(self.span.end.clone()));
-            self.cursors.push_back(TableCursor::new(context.store.clone(), std::slice::from_ref(table), start, end));
+            self.cursors.push_back(TableCursor::new(
+                context.cache.get_store().clone(),
+                std::slice::from_ref(table),
+                start,
+                end,
+            ));
         }
     }
 }

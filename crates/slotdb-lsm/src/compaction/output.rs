@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::future::RemoteHandle;
 use futures::task::SpawnExt;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use slotdb_format::block::RecordRef;
 use slotdb_format::ids::CheckpointNumber;
 use slotdb_format::time::Timestamp;
@@ -13,12 +13,12 @@ use slotdb_format::time::Timestamp;
 use super::summary::Sampler;
 use super::{Spawner, Table, TableRun, TreeConfig, TreeHead};
 use crate::KeyRef;
-use crate::table::{CursorBlock, TableBuilder, TableError, TableName, TableStore, TableSummary};
+use crate::table::{CursorBlock, TableBuilder, TableCache, TableError, TableName, TableSummary};
 
 /// What the parallel tasks of one flush or compaction share.
 pub(super) struct JobContext {
     pub config: TreeConfig,
-    pub store: Arc<dyn TableStore>,
+    pub cache: Arc<TableCache>,
     pub spawner: Spawner,
     pub table_ids: Arc<TableIds>,
     /// The generation of every new table.
@@ -26,7 +26,7 @@ pub(super) struct JobContext {
     pub head: TreeHead,
 }
 
-/// Consecutive ids from a random start.
+/// Consecutive ids from a random start. [`TableCache::claim_table`] may change their high 64 bits.
 pub(super) struct TableIds {
     pub first_id: u128,
     pub used_count: AtomicU64,
@@ -53,8 +53,7 @@ impl JobContext {
         tasks: Vec<impl Future<Output = Result<T, TableError>> + Send + 'static>,
         parallelism: usize,
     ) -> Result<Vec<T>, TableError> {
-        let start_task =
-            |(index, task)| self.spawn_task(futures::TryFutureExt::map_ok(task, move |result| (index, result)));
+        let start_task = |(index, task)| self.spawn_task(TryFutureExt::map_ok(task, move |result| (index, result)));
         let running = stream::iter(tasks.into_iter().enumerate()).map(start_task).buffer_unordered(parallelism);
         let mut results: Vec<(usize, T)> = running.boxed().try_collect().await?;
         results.sort_by_key(|(index, _)| *index);
@@ -121,7 +120,15 @@ impl RunOutput {
         let TableIds { first_id, used_count } = &*self.context.table_ids;
         let id = first_id.wrapping_add(used_count.fetch_add(1, Ordering::Relaxed).into());
         let name = TableName { generation: self.context.generation, id };
-        self.upload = Some(self.context.spawn_task(self.context.store.put(name, chunks)));
+        let cache = self.context.cache.clone();
+        let claimed_name = cache.claim_table(name, info.byte_count);
+        let (name, kept) = (claimed_name.unwrap_or(name), claimed_name.map(|_| (info.clone(), chunks.clone())));
+        let upload = cache.get_store().put(name, chunks).map_ok(move |()| {
+            if let Some((info, chunks)) = kept {
+                cache.keep_written_table(name, info, chunks);
+            }
+        });
+        self.upload = Some(self.context.spawn_task(upload));
         self.tables.push((name, info));
         Ok(())
     }

@@ -82,7 +82,7 @@ impl RunWriter {
         generation: CheckpointNumber,
         head: TreeHead,
     ) -> Arc<JobContext> {
-        let (store, spawner, table_ids) = (self.cache.get_store().clone(), spawner.clone(), self.table_ids.clone());
-        Arc::new(JobContext { config: self.config, store, spawner, table_ids, generation, head })
+        let (cache, spawner, table_ids) = (self.cache.clone(), spawner.clone(), self.table_ids.clone());
+        Arc::new(JobContext { config: self.config, cache, spawner, table_ids, generation, head })
     }
 }

@@ -11,13 +11,15 @@ use super::open_table::OpenTable;
 use super::owners::{CacheNetwork, OwnerClient, RangeRequest, get_priority};
 use super::parts::PartCache;
 use super::warming::RecentReads;
+use super::written_tables::WrittenTables;
 use super::{Manifest, TableInfo, TableName, TableStore};
 use crate::base::DEFAULT_LOAD_PAGE_LIMIT;
 
 pub struct TableCache {
     pub(super) part_cache: Arc<PartCache>,
     pub(super) recent_reads: RecentReads,
-    open_tables: Mutex<HashMap<TableName, Weak<OpenTable>>>,
+    pub(super) open_tables: Mutex<HashMap<TableName, Weak<OpenTable>>>,
+    pub(super) written_tables: Mutex<WrittenTables>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -26,7 +28,7 @@ pub struct CacheConfig {
     pub capacity_bytes: u64,
     /// For filters and indexes, in addition.
     pub resident_metadata_bytes: u64,
-    /// The unit in which an owner caches the stored bytes of its chunks.
+    /// The unit in which an owner caches the stored bytes of its tables.
     pub page_bytes: u64,
     /// How much the store keeps of what it has read, as on a disk.
     pub store_copy_bytes: u64,
@@ -56,6 +58,7 @@ impl TableCache {
             part_cache: Arc::new(PartCache::new(store, config)),
             recent_reads: RecentReads::default(),
             open_tables: Mutex::default(),
+            written_tables: Mutex::default(),
         })
     }
 

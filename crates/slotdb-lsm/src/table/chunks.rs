@@ -1,4 +1,4 @@
-//! Sends a table's short reads to the owners of its chunks, and caches the stored bytes of this node's chunks in pages.
+//! Sends a table's short reads to its owner, and caches the stored bytes of this node's tables in pages and chunks.
 //!
 //! The pages are parts of the open table, so they go with it: an owner holds nothing that a purge has to find.
 
@@ -22,16 +22,18 @@ const MAX_SHARED_READ_BYTES: u64 = 256 << 10;
 const CHUNK_PAGE_COUNT: u64 = 128;
 /// Distinguishes the key of a page from the offset of a decoded part.
 const PAGE_KEY_BIT: u64 = 1 << 63;
-/// Loading a chunk costs about as much as four reads of a block.
-const FILL_MISS_COUNT: u8 = 2;
-/// The miss count of a chunk that has been loaded whole. That happens once, which bounds the traffic by the tables' size.
-const FILLED: u8 = u8::MAX;
+/// Loading a chunk costs about as much as this many reads of a block. An evicted chunk is loaded again after as many
+/// misses, and any other after half of them.
+const CHUNK_READ_COUNT: u8 = 4;
+/// The remaining misses of a chunk that is being loaded.
+const FILLING: u8 = 0;
 /// As many as the smallest window of background transfers.
 const MAX_RUNNING_FILLS: usize = 4;
 
 /// Of one table.
 pub struct ChunkState {
-    miss_counts: Box<[AtomicU8]>,
+    /// Until each chunk is loaded whole.
+    remaining_miss_counts: Box<[AtomicU8]>,
     /// Apart from the table's reads of the store, which must not wait for a node that takes this one for the owner.
     owner_reads: SharedReads,
     /// After a damaged read, only the store is trusted.
@@ -40,8 +42,9 @@ pub struct ChunkState {
 
 impl ChunkState {
     pub fn new(table_bytes: u64, page_bytes: u64) -> Self {
-        let miss_counts = (0..table_bytes.div_ceil(page_bytes * CHUNK_PAGE_COUNT)).map(|_| AtomicU8::new(0)).collect();
-        Self { miss_counts, owner_reads: SharedReads::default(), is_unshared: false.into() }
+        let chunk_count = table_bytes.div_ceil(page_bytes * CHUNK_PAGE_COUNT);
+        let remaining_miss_counts = (0..chunk_count).map(|_| AtomicU8::new(CHUNK_READ_COUNT / 2)).collect();
+        Self { remaining_miss_counts, owner_reads: SharedReads::default(), is_unshared: false.into() }
     }
 }
 
@@ -57,7 +60,7 @@ impl OpenTable {
         let is_shared = matches!(priority, ReadPriority::Interactive | ReadPriority::Bulk) && self.is_shared(&range);
         let (store, name) = (&self.cache.store, self.name);
         if let Some(client) = self.cache.owner_client.get().filter(|_| is_shared)
-            && let Some(owner) = client.find_owner(name, self.get_chunk_index(range.start))
+            && let Some(owner) = client.find_owner(name)
         {
             let bytes = match owner {
                 Owner::Local => Box::pin(self.read_pages(range.clone(), priority)).await?,
@@ -84,7 +87,11 @@ impl OpenTable {
     }
 
     pub(super) async fn read_pages(&self, range: Range<u64>, priority: ReadPriority) -> Result<Bytes, TableError> {
+        self.earn_write_credit();
         if let Some(bytes) = self.join_cached_pages(&range) {
+            return Ok(bytes);
+        }
+        if let Some(bytes) = self.cache.store.read_copy(self.name, range.clone()).await {
             return Ok(bytes);
         }
         if let Some(client) = self.cache.owner_client.get() {
@@ -97,6 +104,15 @@ impl OpenTable {
         let bytes = self.reads.read_range(aligned.clone(), priority, start_request).await?;
         self.insert_pages(aligned.start, &bytes, false);
         Ok(bytes.slice((range.start - aligned.start) as usize..(range.end - aligned.start) as usize))
+    }
+
+    /// A read pays for caching as many written bytes as its request would have cost.
+    fn earn_write_credit(&self) {
+        let config = &self.cache.config;
+        let read_bytes = config.page_bytes * CHUNK_PAGE_COUNT / u64::from(CHUNK_READ_COUNT);
+        if self.cache.write_credit_bytes.load(Relaxed) < config.capacity_bytes.max(config.store_copy_bytes) {
+            self.cache.write_credit_bytes.fetch_add(read_bytes, Relaxed);
+        }
     }
 
     fn get_chunk_index(&self, offset: u64) -> u64 {
@@ -115,7 +131,7 @@ impl OpenTable {
     }
 
     /// `bytes` start with the page at `offset`. Each page is copied, so that evicting it frees its memory.
-    fn insert_pages(&self, offset: u64, bytes: &[u8], is_hot: bool) {
+    pub(super) fn insert_pages(&self, offset: u64, bytes: &[u8], is_hot: bool) {
         let page_bytes = self.cache.config.page_bytes;
         for (page_index, page) in (offset / page_bytes..).zip(bytes.chunks(page_bytes as usize)) {
             self.insert_part(PAGE_KEY_BIT | page_index, Part::Value(Bytes::copy_from_slice(page)));
@@ -124,30 +140,31 @@ impl OpenTable {
         }
     }
 
-    /// Counts a miss, and loads the chunk whole in the background if the owners have room for all tables: in memory, or
-    /// else in the store's copies. Without room, the chunk would evict as many rows as it brings.
+    /// Counts a miss, and loads the chunk whole in the background if the owners have room for this table. Without room,
+    /// the chunk would evict as many rows as it brings.
     fn fill_chunk_if_due(&self, client: &OwnerClient, chunk_index: u64) {
-        let (cache, miss_count) = (&self.cache, &self.chunks.miss_counts[chunk_index as usize]);
-        let result =
-            miss_count.fetch_update(Relaxed, Relaxed, |count| (count < FILL_MISS_COUNT - 1).then(|| count + 1));
-        if matches!(result, Ok(_) | Err(FILLED)) {
-            return;
-        }
-        let share_bytes = cache.table_bytes.load(Relaxed) / client.network.list_owners().addresses.len().max(1) as u64;
-        let [fits_memory, fits_store] =
-            [cache.parts.capacity(), cache.config.store_copy_bytes].map(|capacity| share_bytes <= capacity / 4 * 3);
-        // The running fills hold the other references.
-        let has_slot = Arc::strong_count(&cache.fill_token) <= MAX_RUNNING_FILLS;
-        if !(fits_memory || fits_store) || !has_slot || miss_count.swap(FILLED, Relaxed) == FILLED {
+        let (cache, remaining_count) = (&self.cache, &self.chunks.remaining_miss_counts[chunk_index as usize]);
+        if remaining_count.fetch_update(Relaxed, Relaxed, |count| (count > 1).then(|| count - 1)).is_ok() {
             return;
         }
         let chunk_bytes = cache.config.page_bytes * CHUNK_PAGE_COUNT;
         let range = chunk_index * chunk_bytes..self.info.byte_count.min((chunk_index + 1) * chunk_bytes);
+        let tiers = cache.select_tiers(self.name, client.network.list_owners().addresses.len());
+        let has_room =
+            tiers.is_in_memory || (tiers.is_in_store && cache.store.has_room_for_copy(self.name, range.clone()));
+        // The running fills hold the other references.
+        let has_slot = Arc::strong_count(&cache.fill_token) <= MAX_RUNNING_FILLS;
+        if !has_room || !has_slot || remaining_count.compare_exchange(1, FILLING, Relaxed, Relaxed).is_err() {
+            return;
+        }
         let response = cache.store.get_range(self.name, range.clone(), ReadPriority::Warming);
         let (table, token) = (self.weak_self.clone(), cache.fill_token.clone());
         client.network.spawn_task(Box::pin(async move {
-            if let (Ok(bytes), Some(table)) = (response.await, table.upgrade().filter(|_| fits_memory)) {
-                table.insert_pages(range.start, &bytes, true);
+            if let (result, Some(table)) = (response.await, table.upgrade()) {
+                if let (Ok(bytes), true) = (result, tiers.is_in_memory) {
+                    table.insert_pages(range.start, &bytes, true);
+                }
+                table.chunks.remaining_miss_counts[chunk_index as usize].store(CHUNK_READ_COUNT, Relaxed);
             }
             drop(token);
         }));

@@ -33,6 +33,7 @@ mod store;
 mod values;
 mod verify;
 mod warming;
+mod written_tables;
 
 use slotdb_format::section;
 

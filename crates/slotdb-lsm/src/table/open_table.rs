@@ -166,6 +166,7 @@ impl Drop for OpenTable {
         self.cache.metadata.remove_table(&self.info, &self.resident);
         self.cache.table_bytes.fetch_sub(self.info.byte_count, Relaxed);
         self.cache.readahead.remove_table(self.name);
+        self.cache.store.release_copy(self.name);
         for offset in self.cached_offsets.get_mut().drain() {
             self.cache.parts.remove(&(self.name, offset));
         }

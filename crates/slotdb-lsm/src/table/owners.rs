@@ -1,4 +1,4 @@
-//! Finds the node that caches a chunk of a table, and reads from it. See `docs/design/shared-cache.md`.
+//! Finds the node that caches a table, and reads from it. See `docs/design/shared-cache.md`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,14 +11,14 @@ use serde::{Deserialize, Serialize};
 use slotdb_format::collections::HashMap;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Instant;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{ReadPriority, TableError, TableName, TableStore};
 
 /// A silent owner is not asked for this many hedge delays.
 const BYPASS_FACTOR: u32 = 32;
 
-/// A request to the owner of the chunk in which `range` starts.
+/// A request to the owner of table `name`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeRequest {
     pub name: TableName,
@@ -26,7 +26,7 @@ pub struct RangeRequest {
     pub is_bulk: bool,
 }
 
-/// The nodes that own chunks.
+/// The nodes that own tables.
 #[derive(Clone, Debug, Default)]
 pub struct CacheOwners {
     /// Empty for a node that is alone.
@@ -69,23 +69,29 @@ struct Activity {
     bypassed_until: Instant,
 }
 
+impl CacheOwners {
+    /// By rendezvous hashing, so a change of members moves only the tables of those members.
+    pub(super) fn find_address(&self, name: TableName) -> Option<&String> {
+        let seed = xxh3_64(&name.id.to_le_bytes());
+        self.addresses.iter().max_by_key(|address| xxh3_64_with_seed(address.as_bytes(), seed))
+    }
+}
+
 impl OwnerClient {
     pub fn new(network: Arc<dyn CacheNetwork>) -> Self {
         Self { network, activities: Mutex::default() }
     }
 
-    /// By rendezvous hashing, so a change of members moves only the chunks of those members.
     /// `None` if the node is alone, or the owner is silent.
-    pub fn find_owner(&self, name: TableName, chunk_index: u64) -> Option<Owner> {
-        let CacheOwners { addresses, own_address } = self.network.list_owners();
+    pub fn find_owner(&self, name: TableName) -> Option<Owner> {
+        let owners = self.network.list_owners();
         let mut activities = self.activities.lock();
-        if activities.len() > addresses.len() {
-            activities.retain(|address, _| addresses.contains(address));
+        if activities.len() > owners.addresses.len() {
+            activities.retain(|address, _| owners.addresses.contains(address));
         }
-        let seed = xxh3_64_with_seed(&name.id.to_le_bytes(), chunk_index);
-        let address = addresses.into_iter().max_by_key(|address| xxh3_64_with_seed(address.as_bytes(), seed))?;
+        let address = owners.find_address(name)?.clone();
         let is_bypassed = |activity: &Activity| self.network.read_clock() < activity.bypassed_until;
-        match address == own_address {
+        match address == owners.own_address {
             true => Some(Owner::Local),
             false => (!activities.get(&address).is_some_and(is_bypassed)).then_some(Owner::Remote(address)),
         }

@@ -4,6 +4,7 @@
 //! Clock-PRO: an entry that is read once, as by a long scan, does not displace one that is read again.
 
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use foldhash::fast::FixedState;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use slotdb_format::block::RowBlock;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::filter::TableFilter;
 use super::index::TableIndex;
@@ -49,6 +51,21 @@ pub struct PartCache {
     pub table_bytes: AtomicU64,
     /// Each load of a whole chunk holds a clone.
     pub fill_token: Arc<()>,
+    /// How much of the tables that it writes this node may cache. The reads that it serves as an owner add to it.
+    pub write_credit_bytes: AtomicU64,
+}
+
+/// Where an owner keeps a whole table.
+#[derive(Clone, Copy)]
+pub struct Tiers {
+    pub is_in_memory: bool,
+    pub is_in_store: bool,
+}
+
+impl Tiers {
+    pub fn is_cached(self) -> bool {
+        self.is_in_memory || self.is_in_store
+    }
 }
 
 impl PartCache {
@@ -64,9 +81,23 @@ impl PartCache {
             .build()
             .expect("the capacity is set");
         let parts = Cache::with_options(options, ByteWeighter, FixedState::default(), DefaultLifecycle::default());
-        let (metadata, (owner_client, table_bytes, fill_token)) =
+        let (metadata, (owner_client, table_bytes, fill_token, write_credit_bytes)) =
             (MetadataBudget::new(resident_metadata_bytes), Default::default());
-        Self { store, parts, readahead, metadata, config, owner_client, table_bytes, fill_token }
+        Self { store, parts, readahead, metadata, config, owner_client, table_bytes, fill_token, write_credit_bytes }
+    }
+
+    /// Whole tables take up to three quarters of a tier. If not all fit, the larger tier gets as many as do, so the hit
+    /// ratio falls with the size of the database and not at once. Only the low 64 bits of the id decide which.
+    pub fn select_tiers(&self, name: TableName, owner_count: usize) -> Tiers {
+        let share_bytes = self.table_bytes.load(Relaxed) / owner_count.max(1) as u64;
+        let fraction = xxh3_64(&(name.id as u64).to_le_bytes()) as f64 / u64::MAX as f64;
+        let rank_bytes = (share_bytes as f64 * fraction) as u64;
+        let [memory_bytes, store_bytes] =
+            [self.parts.capacity(), self.config.store_copy_bytes].map(|bytes| bytes / 4 * 3);
+        Tiers {
+            is_in_memory: if store_bytes > memory_bytes { share_bytes } else { rank_bytes } < memory_bytes,
+            is_in_store: rank_bytes < store_bytes,
+        }
     }
 }
 

@@ -37,6 +37,21 @@ pub trait TableStore: Send + Sync {
     /// The object is the concatenation of `chunks`. A name is never written with other contents.
     fn put(&self, name: TableName, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), TableError>>;
 
+    /// `range` from a copy that the store keeps, as on a disk. It sends no request.
+    fn read_copy(&self, _name: TableName, _range: Range<u64>) -> BoxFuture<'static, Option<Bytes>> {
+        ready(None).boxed()
+    }
+
+    /// Whether a copy of `range` would displace none of [`Self::keep_copy`].
+    fn has_room_for_copy(&self, _name: TableName, _range: Range<u64>) -> bool {
+        true
+    }
+
+    /// Starts to copy a whole table. Reads of other tables do not displace the copy until [`Self::release_copy`].
+    fn keep_copy(&self, _name: TableName, _chunks: Vec<Bytes>) {}
+
+    fn release_copy(&self, _name: TableName) {}
+
     /// Reports that `range` failed its checksum. A store that keeps a copy of it must not return that copy again.
     fn discard_range(&self, _name: TableName, _range: Range<u64>) {}
 

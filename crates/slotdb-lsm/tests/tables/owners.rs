@@ -9,11 +9,14 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::{BoxFuture, pending, ready};
+use futures::task::{FutureObj, Spawn, SpawnError};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use slotdb_format::ids::CheckpointNumber;
 use slotdb_format::time::Instant;
 use slotdb_lsm::BaseReader;
+use slotdb_lsm::compaction::{RunWriter, Spawner, TreeConfig, TreeHead};
 use slotdb_lsm::table::{
     CacheConfig, CacheNetwork, CacheOwners, Manifest, RangeRequest, ReadPriority, TableCache, TableReader,
 };
@@ -84,6 +87,15 @@ fn run_on_thread<T: Send>(future: impl Future<Output = T> + Send) -> T {
     std::thread::scope(|scope| scope.spawn(|| block_on(future)).join().unwrap())
 }
 
+struct ThreadSpawner;
+
+impl Spawn for ThreadSpawner {
+    fn spawn_obj(&self, future: FutureObj<'static, ()>) -> Result<(), SpawnError> {
+        std::thread::spawn(|| block_on(future));
+        Ok(())
+    }
+}
+
 struct Cluster {
     store: Arc<LoggingStore>,
     network: Arc<Network>,
@@ -97,7 +109,7 @@ impl Cluster {
     fn start(node_count: usize, cache_bytes: u64) -> Self {
         let (store, mut random) = (Arc::<LoggingStore>::default(), StdRng::seed_from_u64(1));
         let rows = draw_rows(&mut random, ROW_COUNT, 2400..2401);
-        let run = store.write_run(&rows, 4 << 20);
+        let run = store.write_run(&rows, 240 << 10);
         let mut cluster = Self { store, network: Arc::default(), rows, run, nodes: Vec::new(), random };
         (0..node_count).for_each(|_| cluster.add_node(cache_bytes));
         cluster
@@ -138,9 +150,41 @@ fn nine_nodes_cache_what_one_cannot_and_a_tenth_moves_only_its_share() {
 }
 
 #[test]
-fn no_chunk_is_loaded_whole_unless_the_owners_have_room_for_all_tables() {
-    let (read_count, byte_count) = Cluster::start(3, 4 << 20).read_rows(3, 1000);
-    assert!(byte_count < read_count as u64 * 21_000, "{read_count} reads of {byte_count} bytes");
+fn only_as_many_tables_are_loaded_whole_as_the_owners_have_room_for() {
+    let mut cluster = Cluster::start(3, 8 << 20);
+    let (read_count, byte_count) = cluster.read_rows(3, 1000);
+    assert!(byte_count < read_count as u64 * 21_000 + (14 << 20), "{read_count} reads of {byte_count} bytes");
+    let (read_count, _) = cluster.read_rows(3, 1000);
+    assert!(read_count < 650, "{read_count} reads of the store with room for 45% of the tables");
+}
+
+#[test]
+fn an_owner_that_serves_reads_caches_the_tables_that_it_writes_until_they_are_garbage() {
+    let mut cluster = Cluster::start(4, 256 << 20);
+    let cache = cluster.nodes[2].0.clone();
+    let config = TreeConfig { table_bytes: 100 << 10, ..TreeConfig::default() };
+    let spawner: Spawner = Arc::new(ThreadSpawner);
+    let writer = RunWriter::new(config, cache.clone(), [spawner.clone(), spawner], 1 << 32);
+    let changes = Vec::from_iter(cluster.rows.clone().into_iter().take(200));
+    let write_run = |generation| {
+        let head = TreeHead { number: CheckpointNumber(generation), ..TreeHead::default() };
+        let start_bytes = cache.get_memory_bytes();
+        let run = block_on(writer.write_run(vec![Box::new(changes.clone())], head)).unwrap();
+        (run, cache.get_memory_bytes() - start_bytes)
+    };
+    assert_eq!(write_run(1).1, 0, "no read has paid for the cache");
+    cluster.read_rows(1, 1000);
+    let ((run, cached_bytes), _garbage) = (write_run(2), write_run(2));
+    let (names, memory_bytes) = (Vec::from_iter(run.iter().map(|(name, _)| *name)), cache.get_memory_bytes());
+    let manifest = Manifest { runs: vec![run] };
+    let [reader, _own_reader] = [&cluster.nodes[0].0, &cache].map(|cache| cache.open_reader(&manifest));
+    cache.release_written_tables(&names, CheckpointNumber(3));
+    assert_eq!(cache.get_memory_bytes(), memory_bytes - cached_bytes);
+    for (key, record) in &changes {
+        assert_eq!(block_on(reader.get(key)).unwrap(), *record);
+    }
+    assert_eq!(cluster.store.take_read_totals(), (0, 0));
+    assert_eq!(write_run(2).1, 0, "the tables of a late job may hold purged values");
 }
 
 #[test]

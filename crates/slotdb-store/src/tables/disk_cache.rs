@@ -7,6 +7,7 @@
 //! entry = XXH3-128 of the page: u128 LE | page length: u32 LE | page
 //! ```
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -15,14 +16,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-use futures::future::BoxFuture;
-use parking_lot::RwLock;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use parking_lot::{Mutex, RwLock};
 use slotdb_lsm::table::{ReadPriority, TableError, TableName, TableStore};
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::bucket::{MAX_REQUEST_BYTES, read_available_bytes, select_bytes, start_request};
+use super::reservations::Reservations;
 use crate::ObjectClient;
 
 const FILE_NAME: &str = "table-chunks";
@@ -35,7 +37,9 @@ const PAGE_BYTES: u64 = (ENTRY_BYTES - HEADER_BYTES) as u64;
 /// The buffer of one system call stays in the processor's cache.
 const MAX_TRANSFER_PAGES: u64 = 64;
 /// Further writes are skipped, so a slow disk holds a bounded amount of memory.
-const MAX_PENDING_WRITE_BYTES: usize = 64 << 20;
+const MAX_PENDING_WRITE_BYTES: usize = 128 << 20;
+/// Copying this much from the operating system's cache costs less than waking a thread that may block.
+const MAX_INLINE_READ_BYTES: u64 = 64 << 10;
 
 pub struct DiskCache {
     client: ObjectClient,
@@ -49,7 +53,10 @@ struct PageFile {
     /// A page is written only if no erasure has begun since its read did.
     generation: RwLock<u64>,
     generation_path: PathBuf,
+    reservations: Mutex<Reservations>,
 }
+
+type ReadFunction = fn(&File, &mut [u8], u64) -> io::Result<()>;
 
 impl DiskCache {
     pub fn open(client: ObjectClient, directory: &Path, capacity_bytes: u64) -> io::Result<Self> {
@@ -63,7 +70,9 @@ impl DiskCache {
         let generation_path = directory.join(GENERATION_FILE_NAME);
         let stored = std::fs::read_to_string(&generation_path).ok().and_then(|text| text.parse().ok());
         let generation = RwLock::new(stored.unwrap_or(0));
-        Ok(Self { client, file: Arc::new(PageFile { file, entry_count, write_permits, generation, generation_path }) })
+        let reservations = Mutex::default();
+        let file = PageFile { file, entry_count, write_permits, generation, generation_path, reservations };
+        Ok(Self { client, file: Arc::new(file) })
     }
 }
 
@@ -84,23 +93,51 @@ impl TableStore for DiskCache {
             page_bytes.end = range.end;
         }
         let within_pages = range.start - page_bytes.start..range.end - page_bytes.start;
+        let copy = self.read_copy(name, range);
         start_request(&self.client, async move {
-            let (task_file, task_pages) = (file.clone(), pages.clone());
-            if let Ok(Some(bytes)) = spawn_blocking(move || task_file.read_pages(name, task_pages)).await
-                && let Ok(selected) = select_bytes(name, &bytes, within_pages.clone())
-            {
-                return Ok(selected);
+            if let Some(bytes) = copy.await {
+                return Ok(bytes);
             }
             let generation = file.generation.try_read().map(|generation| *generation);
             let bytes = read_available_bytes(&client, name, page_bytes, priority).await?;
             let selected = select_bytes(name, &bytes, within_pages)?;
-            file.start_write(name, pages.start, bytes, generation);
+            if file.reservations.lock().is_available(name, &file.locate_entries(name, pages.clone())) {
+                file.start_write(&client, name, pages.start, vec![bytes], generation);
+            }
             Ok(selected)
         })
     }
 
     fn put(&self, name: TableName, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), TableError>> {
         self.client.put(name, chunks)
+    }
+
+    fn read_copy(&self, name: TableName, range: Range<u64>) -> BoxFuture<'static, Option<Bytes>> {
+        if range.end - range.start <= MAX_INLINE_READ_BYTES
+            && let Ok(bytes) = self.file.read_range(name, &range, read_without_blocking)
+        {
+            return ready(bytes).boxed();
+        }
+        let file = self.file.clone();
+        let read = self.client.spawn_blocking(move || file.read_range(name, &range, File::read_exact_at));
+        read.map(|result| result.ok()?.ok()?).boxed()
+    }
+
+    fn has_room_for_copy(&self, name: TableName, range: Range<u64>) -> bool {
+        let entries = self.file.locate_entries(name, to_page_indexes(&range));
+        entries.end <= self.file.entry_count && self.file.reservations.lock().is_available(name, &entries)
+    }
+
+    fn keep_copy(&self, name: TableName, chunks: Vec<Bytes>) {
+        let byte_count: usize = chunks.iter().map(Bytes::len).sum();
+        let entries = self.file.locate_entries(name, to_page_indexes(&(0..byte_count as u64)));
+        self.file.reservations.lock().reserve_entries(name, entries);
+        let generation = self.file.generation.try_read().map(|generation| *generation);
+        self.file.clone().start_write(&self.client, name, 0, chunks, generation);
+    }
+
+    fn release_copy(&self, name: TableName) {
+        self.file.reservations.lock().release_entries(name, self.file.locate_entries(name, 0..0).start);
     }
 
     fn erase_copies(&self, generation: u64) -> io::Result<()> {
@@ -160,48 +197,64 @@ impl TableStore for UnopenedCache {
 }
 
 impl PageFile {
-    /// `None` unless every page is cached. Only the last may be short.
-    fn read_pages(&self, name: TableName, page_indexes: Range<u64>) -> Option<Bytes> {
-        let mut bytes = Vec::new();
-        for (offset, adjacent_pages) in self.group_pages(name, page_indexes.clone()) {
+    /// `None` unless all of `range` is cached.
+    fn read_range(&self, name: TableName, range: &Range<u64>, read_file: ReadFunction) -> io::Result<Option<Bytes>> {
+        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+        for (offset, adjacent_pages) in self.group_pages(name, to_page_indexes(range)) {
             let mut entries = vec![0; adjacent_pages.clone().count() * ENTRY_BYTES];
-            self.file.read_exact_at(&mut entries, offset).ok()?;
-            bytes.reserve(entries.len());
+            read_file(&self.file, &mut entries, offset)?;
             for (page_index, entry) in adjacent_pages.zip(entries.chunks(ENTRY_BYTES)) {
                 let (mut header, page) = entry.split_at(HEADER_BYTES);
-                let (checksum, page) = (header.get_u128_le(), page.get(..header.get_u32_le() as usize)?);
-                let is_complete = page.len() as u64 == PAGE_BYTES || page_index + 1 == page_indexes.end;
-                if !is_complete || xxh3_128_with_seed(page, self.locate_entry(name, page_index).1) != checksum {
-                    return None;
-                }
-                bytes.extend_from_slice(page);
+                let (checksum, page) = (header.get_u128_le(), page.get(..header.get_u32_le() as usize));
+                let seed = self.locate_entry(name, page_index).1;
+                let to_index = |offset: u64| offset.saturating_sub(page_index * PAGE_BYTES).min(PAGE_BYTES) as usize;
+                let page = page.filter(|page| xxh3_128_with_seed(page, seed) == checksum);
+                let Some(part) = page.and_then(|page| page.get(to_index(range.start)..to_index(range.end))) else {
+                    return Ok(None);
+                };
+                bytes.extend_from_slice(part);
             }
         }
-        Some(bytes.into())
+        Ok(Some(bytes.into()))
     }
 
-    fn start_write(self: Arc<Self>, name: TableName, first_index: u64, bytes: Bytes, read_generation: Option<u64>) {
-        let byte_count = u32::try_from(bytes.len()).unwrap_or(u32::MAX);
+    /// The concatenation of `chunks` starts with page `first_index`.
+    fn start_write(
+        self: Arc<Self>,
+        client: &ObjectClient,
+        name: TableName,
+        first_index: u64,
+        chunks: Vec<Bytes>,
+        read_generation: Option<u64>,
+    ) {
+        let byte_count = u32::try_from(chunks.iter().map(Bytes::len).sum::<usize>()).unwrap_or(u32::MAX);
         let Ok(permit) = self.write_permits.clone().try_acquire_many_owned(byte_count) else { return };
-        spawn_blocking(move || {
+        client.spawn_blocking(move || {
             let (_permit, generation) = (permit, self.generation.read());
             if read_generation != Some(*generation) {
                 return;
             }
-            if let Err(error) = self.write_pages(name, first_index, &bytes) {
+            let page_indexes = first_index..first_index + u64::from(byte_count).div_ceil(PAGE_BYTES);
+            if let Err(error) = self.write_pages(name, page_indexes, chunks.into()) {
                 tracing::debug!(%error, "cannot write to the disk cache");
             }
         });
     }
 
-    fn write_pages(&self, name: TableName, first_index: u64, bytes: &[u8]) -> io::Result<()> {
-        let (mut pages, mut entries) = (bytes.chunks(PAGE_BYTES as usize), Vec::new());
-        for (offset, adjacent_pages) in self.group_pages(name, first_index..first_index + pages.len() as u64) {
+    fn write_pages(&self, name: TableName, page_indexes: Range<u64>, mut chunks: VecDeque<Bytes>) -> io::Result<()> {
+        let mut entries = Vec::new();
+        for (offset, adjacent_pages) in self.group_pages(name, page_indexes) {
             entries.clear();
-            for (page_index, page) in adjacent_pages.zip(&mut pages) {
-                entries.put_u128_le(xxh3_128_with_seed(page, self.locate_entry(name, page_index).1));
-                entries.put_u32_le(page.len() as u32);
-                entries.put_slice(page);
+            for page_index in adjacent_pages {
+                let (entry_start, page_start) = (entries.len(), entries.len() + HEADER_BYTES);
+                entries.resize(page_start, 0);
+                while let Some(chunk) = chunks.front_mut().filter(|_| entries.len() < entry_start + ENTRY_BYTES) {
+                    entries.put(chunk.take(entry_start + ENTRY_BYTES - entries.len()));
+                    chunks.pop_front_if(|chunk| chunk.is_empty());
+                }
+                let (mut header, page) = entries[entry_start..].split_at_mut(HEADER_BYTES);
+                header.put_u128_le(xxh3_128_with_seed(page, self.locate_entry(name, page_index).1));
+                header.put_u32_le(page.len() as u32);
             }
             self.file.write_all_at(&entries, offset)?;
         }
@@ -219,11 +272,30 @@ impl PageFile {
         })
     }
 
+    /// The indexes of the entries of `page_indexes`, as if the file did not wrap around.
+    fn locate_entries(&self, name: TableName, page_indexes: Range<u64>) -> Range<u64> {
+        let start = self.locate_entry(name, page_indexes.start).0 / ENTRY_BYTES as u64;
+        start..start + page_indexes.end - page_indexes.start
+    }
+
     /// The entry's offset and checksum seed. The pages of one table are adjacent.
     fn locate_entry(&self, name: TableName, page_index: u64) -> (u64, u64) {
         let seed = xxh3_64(&name.id.to_le_bytes()).wrapping_add(page_index);
         (seed % self.entry_count * ENTRY_BYTES as u64, seed)
     }
+}
+
+/// Fails unless the operating system has all of `buffer` in memory.
+#[cfg(target_os = "linux")]
+fn read_without_blocking(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    let (byte_count, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
+    let read_count = rustix::io::preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, flags)?;
+    if read_count == byte_count { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_without_blocking(_file: &File, _buffer: &mut [u8], _offset: u64) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
 }
 
 fn to_page_indexes(range: &Range<u64>) -> Range<u64> {

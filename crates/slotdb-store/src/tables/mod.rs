@@ -2,6 +2,7 @@
 
 mod bucket;
 mod disk_cache;
+mod reservations;
 #[cfg(test)]
 mod tests;
 

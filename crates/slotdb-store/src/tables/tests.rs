@@ -134,6 +134,29 @@ async fn the_disk_cache_survives_a_restart_and_may_be_damaged_or_too_small() {
 }
 
 #[tokio::test]
+async fn a_kept_copy_is_displaced_by_other_reads_only_after_its_release() {
+    let (client, directory) = (create_client(), tempfile::tempdir().unwrap());
+    let bytes = write_table(&client, 1 << 20).await;
+    let cache = DiskCache::open(client, directory.path(), 1 << 20).unwrap();
+    let list_names = || (1000..).map(|id| TableName { id, ..NAME });
+    let kept_name = list_names().find(|name| cache.has_room_for_copy(*name, 0..600_000)).unwrap();
+    cache.keep_copy(kept_name, vec![bytes.slice(..7), Bytes::new(), bytes.slice(7..600_000)]);
+    let wait_for_write = async { while cache.read_copy(kept_name, 0..600_000).await.is_none() {} };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_write).await.unwrap();
+    assert!(!list_names().take(1000).any(|name| name != kept_name && cache.has_room_for_copy(name, 0..600_000)));
+    for start in (0..1_000_000).step_by(50_000) {
+        assert!(read_range(&cache, start..start + 48_000).await.unwrap() == bytes[start as usize..][..48_000]);
+    }
+    for range in [0..600_000, 5..9, 599_000..600_000] {
+        let expected = bytes.slice(range.start as usize..range.end as usize);
+        assert!(cache.read_copy(kept_name, range).await == Some(expected));
+    }
+    assert_eq!(cache.read_copy(kept_name, 599_000..600_001).await, None);
+    cache.release_copy(kept_name);
+    assert!(list_names().take(1000).any(|name| name != kept_name && cache.has_room_for_copy(name, 0..600_000)));
+}
+
+#[tokio::test]
 async fn the_disk_cache_is_erased_although_its_directory_was_deleted() {
     let (client, directory) = (create_client(), tempfile::tempdir().unwrap());
     write_table(&client, 1000).await;

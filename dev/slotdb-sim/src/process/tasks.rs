@@ -303,6 +303,7 @@ async fn open_record(
     is_warming: bool,
 ) -> Result<Input, StorageError> {
     let reader = record.open_reader(cache)?;
+    cache.release_written_tables(&record.engine.tables, record.engine.settled_below);
     if is_warming {
         // What is still cold is loaded on demand.
         reader.warm_caches(&record.catalog.list_scanned_keyspaces()).await.ok();
