@@ -151,10 +151,21 @@ impl Replica {
         next.is_some_and(|batch| batch.encoded.header.previous_position <= self.state.get_position())
     }
 
+    /// A layer is sealed only between steps, and a few small batches can reference more than a flush should hold in memory.
+    fn is_step_finished(&self, applied_bytes: usize) -> bool {
+        applied_bytes > self.tuning.apply_step_bytes || (applied_bytes > 0 && self.is_layer_full())
+    }
+
+    fn is_layer_full(&self) -> bool {
+        let growth = if self.needs_checkpoint() { MAX_LAYER_GROWTH } else { 1 };
+        self.state.get_unsealed_bytes() + self.state.get_unsealed_referenced_bytes()
+            >= self.tuning.layer_bytes.saturating_mul(growth)
+    }
+
     /// Applies one step of the streamed batches, which is at least one if any is next.
     fn apply_streamed(&mut self) {
         let mut applied_bytes = 0;
-        while applied_bytes <= self.tuning.apply_step_bytes && self.is_streamed_batch_next() {
+        while !self.is_step_finished(applied_bytes) && self.is_streamed_batch_next() {
             if let Some(batch) = self.ahead.pop().filter(|batch| self.reader.tail.accept_committed(batch)) {
                 applied_bytes += batch.get_memory_bytes();
                 self.apply_batch(batch);
@@ -167,7 +178,7 @@ impl Replica {
         self.apply_streamed();
         let mut applied_bytes = 0;
         self.is_replaying = loop {
-            if applied_bytes > self.tuning.apply_step_bytes {
+            if self.is_step_finished(applied_bytes) {
                 effects.wake_at(now);
                 break true;
             }
@@ -360,10 +371,8 @@ impl Replica {
         if self.current_at.is_some() {
             self.inherited_position.get_or_insert(self.state.get_position());
         }
-        let growth = if self.needs_checkpoint() { MAX_LAYER_GROWTH } else { 1 };
         let is_sealing = self.state.get_position() > self.sealed_position
-            && (self.state.get_unsealed_bytes() + self.state.get_unsealed_referenced_bytes()
-                >= self.tuning.layer_bytes.saturating_mul(growth)
+            && (self.is_layer_full()
                 || now - self.layer_started_at >= self.tuning.layer_age
                 || self.is_checkpoint_overdue(log_time));
         if is_sealing {

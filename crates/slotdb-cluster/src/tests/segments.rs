@@ -1,8 +1,10 @@
 //! Where a node stores the values of a large write.
 
 use slotdb_format::cluster_version::ClusterVersion;
-use slotdb_format::log::{Entry, SealedBatch};
+use slotdb_format::ids::{KeyspaceId, NodeId};
+use slotdb_format::log::{Effect, EntriesBuilder, Entry, LoggedValue, SealedBatch, StateKey, StoredValue};
 use slotdb_format::model::{Insert, Operation};
+use slotdb_format::segment::{SegmentName, ValueLocation, ValueReference};
 use slotdb_format::store::ObjectName;
 
 use super::script::{LEADER, OTHER, OWN_ADDRESS, Peer, Script, create_cursor};
@@ -39,6 +41,32 @@ fn start_without_leader() -> Script {
 fn count_puts(script: &Script) -> (usize, usize) {
     let count = |is_counted: fn(&&ObjectName) -> bool| script.put_names.iter().filter(is_counted).count();
     (count(|name| matches!(name, ObjectName::Segment(_))), count(|name| matches!(name, ObjectName::Inbox(_))))
+}
+
+#[test]
+fn node_that_catches_up_seals_layers_by_the_size_of_their_referenced_values() {
+    let mut script = start_follower();
+    let (epoch_id, time) = (create_cursor().epoch.unwrap().id, script.get_now().wall_clock);
+    let mut head = script.node.get_log_head();
+    let mut batches = Vec::from_iter((0..128).map(|number| {
+        let location = ValueLocation { byte_count: 16 << 20, ..ValueLocation::default() };
+        let reference = ValueReference { segment: SegmentName::new(time, NodeId(1), number), location };
+        let value = Some(StoredValue::Live { value: LoggedValue::Reference(reference.into()), expires_at: None });
+        let key = StateKey { keyspace: KeyspaceId(100), key: number.to_string().into() };
+        let mut builder = EntriesBuilder::default();
+        builder.append(&Entry { origin: None, effects: vec![Effect { key, value }] });
+        let batch = SealedBatch::seal(epoch_id, head, time, builder.finish());
+        head = batch.get_head();
+        batch
+    }));
+    script.node.replica.is_suspended = true;
+    batches.drain(..).for_each(|batch| script.node.replica.accept_committed(batch));
+    script.node.replica.is_suspended = false;
+    script.run_for(10);
+    assert_eq!(script.node.get_log_head(), head);
+    let layers = script.node.replica.state.get_sealed_layers();
+    let sizes_mib = Vec::from_iter(layers.iter().map(|layer| layer.get_referenced_bytes() >> 20));
+    assert!(sizes_mib.len() >= 7 && sizes_mib.iter().all(|size_mib| *size_mib <= 272), "{sizes_mib:?}");
 }
 
 #[test]
