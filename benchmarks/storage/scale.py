@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the on-sale on a bulk-loaded database while an empty node starts periodically.
+"""Runs the national on-sale on a bulk-loaded database while an empty node starts periodically.
 
 With --kill-leader the leader is killed each time, and the empty node replaces it.
 
@@ -10,19 +10,18 @@ import argparse
 import contextlib
 import json
 import os
-import signal
 import subprocess
 import tempfile
 import time
 import urllib.request
 from pathlib import Path
+from typing import Any
 
-# The first seat that `storage-benchmark load` writes.
-LOADED_SEAT_KEY = f"[{1 << 30},0,0]"
+TABLE = "bench_orders"
 CHECKPOINT_WAIT_SECONDS = 10
-MAX_CHECKPOINT_ROWS = 1_008_000
 SAMPLE_INTERVAL_SECONDS = 5
 RESTART_DELAY_SECONDS = 2
+DEFAULT_LOAD = "--preset national --scale 0.3 --workers 16 --connections 160 --watch-count 0"
 
 
 class Processes(contextlib.ExitStack):
@@ -51,21 +50,24 @@ def read_memory_mib(process: subprocess.Popen[str], field: str) -> int:
     return next(int(line.split()[1]) >> 10 for line in lines if line.startswith(field))
 
 
-def read_bucket_counters(endpoint: str) -> dict[str, int]:
+def control_emulator(endpoint: str, **command: str) -> Any:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"{endpoint}/_emulator", b'{"command": "get_counters"}') as response:
+    with opener.open(f"{endpoint}/_emulator", json.dumps(command).encode()) as response:
         return json.load(response)
 
 
 def load_database(arguments: argparse.Namespace, bucket: list[str]) -> None:
     with Processes() as processes:
         _, address = processes.start_server([arguments.slotdb, "serve", *bucket])
-        for table in (["bench_orders", "--direct"], ["bench_seats"]):
-            run_command([arguments.slotdb, "create-table", *table, "--nodes", address])
+        for command in (
+            ["create-table", TABLE],
+            ["create-index", TABLE, "customer_id", "customer_id"],
+            ["create-index", TABLE, "reference", "reference", "--unique"],
+        ):
+            run_command([arguments.slotdb, *command, "--nodes", address])
         time.sleep(CHECKPOINT_WAIT_SECONDS)
-    rows = ["--rows", str(arguments.rows), "--order-bytes", str(arguments.order_bytes)]
-    rows += ["--checkpoint-rows", str(min(arguments.rows, MAX_CHECKPOINT_ROWS))]
-    print(run_command([arguments.loader, "load", *bucket, "--table-prefix", "bench", *rows]), end="", flush=True)
+    load = [arguments.loader, "load", *bucket, "--table", TABLE, "--keys", str(arguments.keys)]
+    print(run_command(load), end="", flush=True)
 
 
 class Cluster:
@@ -96,46 +98,46 @@ class Cluster:
         """Records the time from the start of the process to a strong read of a loaded row."""
         started_at = time.monotonic()
         node, address = self.processes.start_server(self.serve, address)
-        run_command([self.slotdb, "get", "bench_seats", LOADED_SEAT_KEY, "--nodes", address])
+        run_command([self.slotdb, "scan", TABLE, "--limit", "1", "--nodes", address])
         self.empty_node_ms.append(round((time.monotonic() - started_at) * 1000))
         return node
 
 
 def run_onsale(arguments: argparse.Namespace, bucket: list[str], endpoint: str, directory: str) -> dict[str, object]:
-    slotdb, archive_path, histories = arguments.slotdb, f"{directory}/log.archive", f"{directory}/histories"
+    slotdb, histories = arguments.slotdb, f"{directory}/histories"
     with Processes() as processes:
-        archive = processes.start_process([slotdb, "bench", "archive", *bucket, "--output", archive_path])
+        control_emulator(endpoint, command="set_profile", profile="s3-bucket")
         cluster = Cluster(arguments, bucket, processes)
-        load = ["--duration", str(arguments.duration), "--output-directory", histories]
+        load = ["--duration", str(arguments.duration), "--output-directory", histories, *arguments.load.split()]
         workers = processes.start_process([slotdb, "bench", "worker", *cluster.flags, *load])
         started_at, start_count = time.monotonic(), 0
-        print("time_s,node_0_mib,node_1_mib,node_2_mib,bucket_object_count,bucket_mib")
+        print("time_s,node_0_mib,node_1_mib,node_2_mib,get_count,bucket_mib")
         while workers.poll() is None:
             time.sleep(SAMPLE_INTERVAL_SECONDS)
-            elapsed_seconds, counters = round(time.monotonic() - started_at), read_bucket_counters(endpoint)
-            bucket_size = [counters["object_count"], counters["object_bytes"] >> 20]
-            print(elapsed_seconds, *cluster.sample_memory_mib(), *bucket_size, sep=",", flush=True)
+            elapsed_seconds = round(time.monotonic() - started_at)
+            counters = control_emulator(endpoint, command="get_counters")
+            totals = [counters["operations"]["get"]["request_count"], counters["object_bytes"] >> 20]
+            print(elapsed_seconds, *cluster.sample_memory_mib(), *totals, sep=",", flush=True)
             if (start_count + 1) * arguments.interval <= elapsed_seconds < arguments.duration:
                 start_count += 1
                 cluster.replace_leader() if arguments.kill_leader else cluster.add_temporary_node()
         if workers.returncode != 0:
             raise RuntimeError(f"the workers exited with status {workers.returncode}")
-        archive.send_signal(signal.SIGINT)
-        archive.wait()
+    control_emulator(endpoint, command="set_profile", profile="none")
     # The tables were created outside the recorded history.
-    check = [slotdb, "bench", "check", histories, *bucket, "--archive", archive_path, "--allow-other-writers"]
+    check = [slotdb, "bench", "check", histories, *bucket, "--allow-other-writers"]
     timeline = ["--timeline", arguments.timeline] if arguments.timeline else []
     output = subprocess.run([*check, *timeline, "--json"], stdout=subprocess.PIPE, text=True).stdout
     report = json.loads(output.splitlines()[-1])
-    return {"rows": arguments.rows, "node_peak_mib": cluster.peak_mib, "empty_node_ms": cluster.empty_node_ms, **report}
+    return {"keys": arguments.keys, "node_peak_mib": cluster.peak_mib, "empty_node_ms": cluster.empty_node_ms, **report}
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--slotdb", required=True, help="path of the slotdb binary")
     parser.add_argument("--loader", required=True, help="path of the storage-benchmark binary")
-    parser.add_argument("--rows", type=int, required=True)
-    parser.add_argument("--order-bytes", type=int, default=32, help="size of a loaded order")
+    parser.add_argument("--keys", type=int, required=True, help="orders and index entries to load")
+    parser.add_argument("--load", default=DEFAULT_LOAD, help="flags of `slotdb bench worker`")
     parser.add_argument("--duration", type=int, default=60, help="seconds of peak load")
     parser.add_argument("--interval", type=int, default=15, help="seconds between starts of an empty node")
     parser.add_argument("--kill-leader", action="store_true")
@@ -144,12 +146,11 @@ def main() -> None:
     arguments = parser.parse_args()
     os.environ.update(AWS_ACCESS_KEY_ID="storage", AWS_SECRET_ACCESS_KEY="emulator", SLOTDB_LOG="warn")
     with tempfile.TemporaryDirectory() as directory, Processes() as processes:
-        _, endpoint = processes.start_server([arguments.slotdb, "emulator"])
+        _, endpoint = processes.start_server([arguments.slotdb, "emulator", "--storage-profile", "none"])
         bucket = ["--bucket", "s3://storage/database", "--endpoint", endpoint]
         load_database(arguments, bucket)
         report = run_onsale(arguments, bucket, endpoint, directory)
         print(json.dumps(report))
-        run_command([arguments.slotdb, "verify", *bucket])
     raise SystemExit(report["violation_count"] != 0)
 
 

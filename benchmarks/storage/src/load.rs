@@ -1,17 +1,29 @@
-//! Publishes checkpoints that add rows at an unchanged log position. The rows are in no log entry,
-//! so this is only for benchmarks.
+//! Publishes a checkpoint that adds orders and their index entries at an unchanged log position. They are in no log
+//! entry, so this is only for benchmarks.
+//!
+//! The values are empty, so that billions of keys fit in memory. The tables and their blocks have as many keys as those of
+//! the national on-sale, so the manifest, the filters and the indexes have their real size.
 
-use std::pin::pin;
+use std::ops::Range;
 use std::time::Instant;
 
 use anyhow::Context;
-use futures::StreamExt;
-use slotdb_checkpoint::{CheckpointRecord, Collector, Engine, RetainedHistory, publish_record, read_newest};
-use slotdb_lsm::compaction::TreeConfig;
-use slotdb_store::{Bucket, BucketOptions, ObjectClient, StorageConfig, create_table_cache, start_engine};
-use slotdb_txn::keyspace::FIRST_USER_KEYSPACE;
+use futures::{StreamExt, TryStreamExt, stream};
+use slotdb_checkpoint::{CheckpointRecord, RetainedHistory, publish_record, read_newest};
+use slotdb_format::block::RecordRef;
+use slotdb_format::codec::BorrowedBytes;
+use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::model::Key;
+use slotdb_lsm::table::{DEFAULT_BLOCK_BYTES, Sample, TableBuilder, TableInfo, TableName, TableStore, TableSummary};
+use slotdb_store::{Bucket, BucketOptions, ObjectClient};
 
-use crate::rows::{Changes, RowArgs, Rows};
+/// Those of the oldest tier, just before they are merged.
+const RUN_COUNT: u64 = 7;
+const ORDERS_PER_TABLE: u64 = 25_000;
+/// Twelve orders without their values.
+const ORDER_BLOCK_BYTES: usize = 280;
+const INDEX_ENTRIES_PER_TABLE: u64 = 800_000;
+const CONCURRENT_TABLE_COUNT: usize = 64;
 
 #[derive(clap::Args)]
 pub struct LoadArgs {
@@ -19,11 +31,21 @@ pub struct LoadArgs {
     bucket: String,
     #[arg(long)]
     endpoint: String,
-    /// The newest checkpoint must have the tables PREFIX_orders and PREFIX_seats.
-    #[arg(long, value_name = "PREFIX")]
-    table_prefix: String,
-    #[command(flatten)]
-    rows: RowArgs,
+    /// The newest checkpoint must have this table, with the indexes `customer_id` and `reference`.
+    #[arg(long)]
+    table: String,
+    /// A third are orders, and a third are in each index.
+    #[arg(long)]
+    keys: u64,
+}
+
+#[derive(Clone, Copy)]
+struct KeyspacePlan {
+    keyspace: KeyspaceId,
+    keys_per_table: u64,
+    block_bytes: usize,
+    /// It keeps the order of the numbers, and spreads them as the benchmark's keys are.
+    create_key: fn(u64) -> Key,
 }
 
 pub fn open_bucket(url: &str, endpoint: &str) -> anyhow::Result<Bucket> {
@@ -32,49 +54,65 @@ pub fn open_bucket(url: &str, endpoint: &str) -> anyhow::Result<Bucket> {
 
 pub async fn load_rows(args: LoadArgs) -> anyhow::Result<()> {
     let client = ObjectClient::new(open_bucket(&args.bucket, &args.endpoint)?.get_object_store());
-    let record = read_newest(&client).await?.record;
-    let find_keyspace = |suffix: &str| {
-        let name = format!("{}_{suffix}", args.table_prefix);
-        let mut keyspaces = (0..=record.cursor.head.position.0).map(|position| FIRST_USER_KEYSPACE + position);
-        keyspaces
-            .find(|keyspace| record.catalog.get_table_name(*keyspace).is_some_and(|found| **found == *name))
-            .with_context(|| format!("checkpoint {} has no table {name:?}", record.number))
+    let (newest, started_at) = (read_newest(&client).await?, Instant::now());
+    let parent = newest.record;
+    let create_plan = |index: Option<&str>, keys_per_table, block_bytes, create_key| {
+        let keyspace = parent.catalog.find_keyspace(&args.table.as_str().into(), index.map(Into::into).as_ref());
+        let keyspace =
+            keyspace.with_context(|| format!("checkpoint {} lacks {} {index:?}", parent.number, args.table))?;
+        anyhow::Ok(KeyspacePlan { keyspace, keys_per_table, block_bytes, create_key })
     };
-    let rows = Rows { args: args.rows, orders: find_keyspace("orders")?, seats: find_keyspace("seats")? };
-    let (mut loader, started_at) = (Loader::new(client), Instant::now());
-    let mut checkpoints = pin!(rows.stream_checkpoints());
-    while let Some(changes) = checkpoints.next().await {
-        loader.publish_changes(changes).await?;
+    let create_order_key: fn(u64) -> Key = |number| (u128::from(number) << 64 | 2).to_be_bytes().as_slice().into();
+    let create_customer_key: fn(u64) -> Key =
+        |number| ((number / (u64::MAX / 50_000_000)) as i64, (number >> 1) as i64).into();
+    let create_reference_key: fn(u64) -> Key = |number| format!("{number:016x}00000000").as_str().into();
+    let plans = [
+        create_plan(None, ORDERS_PER_TABLE, ORDER_BLOCK_BYTES, create_order_key)?,
+        create_plan(Some("customer_id"), INDEX_ENTRIES_PER_TABLE, DEFAULT_BLOCK_BYTES, create_customer_key)?,
+        create_plan(Some("reference"), INDEX_ENTRIES_PER_TABLE, DEFAULT_BLOCK_BYTES, create_reference_key)?,
+    ];
+
+    let (mut manifest, key_count) = (parent.decode_manifest()?, args.keys / plans.len() as u64 / RUN_COUNT);
+    let (number, head) = (parent.number.next(), parent.cursor.head);
+    for run_index in 0..RUN_COUNT {
+        let tables = plans.iter().flat_map(|plan| {
+            let starts = (0..key_count).step_by(plan.keys_per_table as usize);
+            starts.map(move |start| (*plan, start..key_count.min(start + plan.keys_per_table)))
+        });
+        let write_table = async |(plan, indexes): (KeyspacePlan, Range<u64>)| {
+            let build = move || plan.build_table(indexes, u64::MAX / key_count, run_index).finish();
+            let (chunks, mut info) = tokio::task::spawn_blocking(build).await?;
+            let samples = vec![Sample { key: info.first_key.clone(), version: Some(Position(1)) }];
+            info.summary =
+                TableSummary { written_at: head.time, filtered_through: head.position, is_draining: false, samples };
+            let name = TableName { generation: number, id: rand::random() };
+            client.put(name, chunks).await?;
+            anyhow::Ok((name, info))
+        };
+        let run: Vec<(TableName, TableInfo)> =
+            stream::iter(tables).map(write_table).buffered(CONCURRENT_TABLE_COUNT).try_collect().await?;
+        manifest.runs.push(run);
     }
-    println!("published {} checkpoints in {:.0?}", rows.get_checkpoint_count(), started_at.elapsed());
+
+    let history = RetainedHistory { floor_cursor: parent.history.floor_cursor, ..RetainedHistory::default() };
+    let mut record = CheckpointRecord { number, history, ..parent };
+    record.engine.tables = manifest.runs.iter().flatten().map(|(name, _)| *name).collect();
+    record.engine.metadata = manifest.encode();
+    let (table_count, record_bytes) = (record.engine.tables.len(), record.encode().len());
+    publish_record(&client, record, newest.floor_condition).await?.context("a node is running")?;
+    println!("{table_count} tables and a checkpoint of {record_bytes} bytes in {:.0?}", started_at.elapsed());
     Ok(())
 }
 
-pub struct Loader {
-    client: ObjectClient,
-    engine: Engine,
-}
-
-impl Loader {
-    pub fn new(client: ObjectClient) -> Self {
-        let cache = create_table_cache(client.clone(), &StorageConfig::default());
-        Self { client, engine: start_engine(cache, TreeConfig::default()).expect("the engine's threads start") }
-    }
-
-    /// Retains no older checkpoint, and leaves the floor's slot unchanged.
-    pub async fn publish_changes(&mut self, changes: Changes) -> anyhow::Result<()> {
-        let newest = read_newest(&self.client).await?;
-        let (parent, changes) = (&newest.record, vec![Box::new(changes) as _]);
-        let engine = self.engine.write_changes(parent, changes, parent.cursor.head, &parent.catalog).await?;
-        let number = newest.record.number.next();
-        let history = RetainedHistory { floor_cursor: parent.history.floor_cursor, ..RetainedHistory::default() };
-        let record = CheckpointRecord { number, engine, history, ..newest.record };
-        let publication = publish_record(&self.client, record, newest.floor_condition).await?;
-        let (client, publication) = (self.client.clone(), publication.context("a node is running")?);
-        self.engine.start_compactions(&publication.record)?;
-        if number.0.is_multiple_of(8) {
-            Collector::default().collect_garbage(&client, &publication).await?;
+impl KeyspacePlan {
+    /// The keys of all runs alternate.
+    fn build_table(self, indexes: Range<u64>, stride: u64, run_index: u64) -> TableBuilder {
+        let mut builder = TableBuilder::with_block_bytes(self.block_bytes);
+        for index in indexes {
+            let key = (self.create_key)(index * stride + stride / RUN_COUNT * run_index);
+            let record = RecordRef::Bytes { value: BorrowedBytes(&[]), version: Position(1), expires_at: None };
+            builder.append(self.keyspace, key.as_bytes(), record);
         }
-        Ok(())
+        builder
     }
 }

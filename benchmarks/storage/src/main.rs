@@ -2,7 +2,6 @@
 
 mod load;
 mod read;
-mod rows;
 
 use clap::Parser;
 
@@ -13,7 +12,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Measure random reads of rows that are ten times the cache.
     Read(read::ReadArgs),
-    /// Add on-sale rows to a stopped database on the emulator, bypassing the log.
+    /// Add indexed orders to a stopped database on the emulator, bypassing the log.
     Load(load::LoadArgs),
 }
 
