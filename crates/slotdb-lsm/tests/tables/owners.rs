@@ -90,6 +90,7 @@ fn run_on_thread<T: Send>(future: impl Future<Output = T> + Send) -> T {
 struct ThreadSpawner;
 
 impl Spawn for ThreadSpawner {
+    #[expect(clippy::disallowed_methods, reason = "the test's result does not depend on the order of tasks")]
     fn spawn_obj(&self, future: FutureObj<'static, ()>) -> Result<(), SpawnError> {
         std::thread::spawn(|| block_on(future));
         Ok(())
