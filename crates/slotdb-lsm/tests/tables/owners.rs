@@ -110,7 +110,7 @@ impl Cluster {
     fn start(node_count: usize, cache_bytes: u64) -> Self {
         let (store, mut random) = (Arc::<LoggingStore>::default(), StdRng::seed_from_u64(1));
         let rows = draw_rows(&mut random, ROW_COUNT, 2400..2401);
-        let run = store.write_run(&rows, 240 << 10);
+        let run = store.write_run(&rows, 280 << 10);
         let mut cluster = Self { store, network: Arc::default(), rows, run, nodes: Vec::new(), random };
         (0..node_count).for_each(|_| cluster.add_node(cache_bytes));
         cluster
@@ -217,6 +217,9 @@ fn damaged_bytes_of_an_owner_are_read_again_from_the_store() {
     let mut cluster = Cluster::start(2, 4 << 20);
     *cluster.network.behavior.lock() = Behavior::Corrupting;
     assert!(cluster.read_rows(1, 200).0 > 100);
+    for (_, info) in &cluster.run {
+        assert_eq!(block_on(cluster.nodes[0].1.get(&info.first_key)).unwrap(), cluster.rows[&info.first_key]);
+    }
     assert_eq!(cluster.network.request_count.load(Relaxed), cluster.run.len() as u64);
 }
 
