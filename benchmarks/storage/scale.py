@@ -108,6 +108,7 @@ def run_onsale(arguments: argparse.Namespace, bucket: list[str], endpoint: str, 
     with Processes() as processes:
         control_emulator(endpoint, command="set_profile", profile="s3-bucket")
         cluster = Cluster(arguments, bucket, processes)
+        time.sleep(arguments.idle)
         load = ["--duration", str(arguments.duration), "--output-directory", histories, *arguments.load.split()]
         workers = processes.start_process([slotdb, "bench", "worker", *cluster.flags, *load])
         started_at, start_count = time.monotonic(), 0
@@ -138,6 +139,7 @@ def main() -> None:
     parser.add_argument("--loader", required=True, help="path of the storage-benchmark binary")
     parser.add_argument("--keys", type=int, required=True, help="orders and index entries to load")
     parser.add_argument("--load", default=DEFAULT_LOAD, help="flags of `slotdb bench worker`")
+    parser.add_argument("--idle", type=int, default=30, help="seconds before the load, in which nodes load filters")
     parser.add_argument("--duration", type=int, default=60, help="seconds of peak load")
     parser.add_argument("--interval", type=int, default=15, help="seconds between starts of an empty node")
     parser.add_argument("--kill-leader", action="store_true")
