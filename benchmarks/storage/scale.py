@@ -106,7 +106,7 @@ class Cluster:
 def run_onsale(arguments: argparse.Namespace, bucket: list[str], endpoint: str, directory: str) -> dict[str, object]:
     slotdb, histories = arguments.slotdb, f"{directory}/histories"
     with Processes() as processes:
-        control_emulator(endpoint, command="set_profile", profile="s3-bucket")
+        control_emulator(endpoint, command="set_profile", profile="s3_bucket")
         cluster = Cluster(arguments, bucket, processes)
         time.sleep(arguments.idle)
         load = ["--duration", str(arguments.duration), "--output-directory", histories, *arguments.load.split()]

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
-use slotdb_checkpoint::{CheckpointRecord, RetainedHistory, publish_record, read_newest};
+use slotdb_checkpoint::{CheckpointRecord, publish_record, read_newest};
 use slotdb_format::block::RecordRef;
 use slotdb_format::codec::BorrowedBytes;
 use slotdb_format::ids::{KeyspaceId, Position};
@@ -94,8 +94,7 @@ pub async fn load_rows(args: LoadArgs) -> anyhow::Result<()> {
         manifest.runs.push(run);
     }
 
-    let history = RetainedHistory { floor_cursor: parent.history.floor_cursor, ..RetainedHistory::default() };
-    let mut record = CheckpointRecord { number, history, ..parent };
+    let mut record = CheckpointRecord { number, ..parent };
     record.engine.tables = manifest.runs.iter().flatten().map(|(name, _)| *name).collect();
     record.engine.metadata = manifest.encode();
     let (table_count, record_bytes) = (record.engine.tables.len(), record.encode().len());
