@@ -12,16 +12,8 @@ use slotdb::{
 };
 
 use crate::encoder::{convert_to_text, encode_json};
+use crate::errors::{create_input_error, get_type_name};
 use crate::objects::get_decimal_class;
-use crate::results::convert_error;
-
-pub fn create_input_error(message: impl Into<String>) -> PyErr {
-    Python::attach(|py| convert_error(py, InvalidInput::new(message).into()))
-}
-
-pub fn get_type_name(value: &Bound<'_, PyAny>) -> String {
-    value.get_type().name().map(|name| name.to_string()).unwrap_or_default()
-}
 
 /// A tuple of parts, or one part.
 pub fn parse_key(key: &Bound<'_, PyAny>) -> PyResult<Key> {

@@ -8,12 +8,12 @@ use slotdb::{
 };
 
 use crate::arguments::{
-    create_input_error, parse_consistency, parse_duration, parse_fields, parse_key, parse_keys,
-    parse_optional_duration, parse_route, parse_scan, parse_unsigned, parse_value,
+    parse_consistency, parse_duration, parse_fields, parse_key, parse_keys, parse_optional_duration, parse_route,
+    parse_scan, parse_unsigned, parse_value,
 };
+use crate::errors::{convert_error, create_input_error};
 use crate::objects::FractionType;
 use crate::operation::Operation;
-use crate::results::convert_error;
 use crate::streams::{MergedPage, Pages, View, Watch};
 use crate::transaction::{ReadWriteTransaction, TransactionBuilder};
 

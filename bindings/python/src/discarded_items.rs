@@ -14,9 +14,9 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyString};
 use pyo3::{PyTraverseError, PyVisit, ffi};
 
+use crate::dataclass::{Dataclass, set_frozen_attribute};
 use crate::imports::get_imports;
-use crate::objects::{Dataclass, set_frozen_attribute};
-use crate::operation::lock_mutex;
+use crate::runtime::lock_mutex;
 
 thread_local! {
     /// How many blocking reads this thread has started.

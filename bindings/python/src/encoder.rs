@@ -10,8 +10,8 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple, PyType};
 use slotdb::limits::MAX_JSON_DEPTH;
 
-use crate::arguments::{create_input_error, get_type_name};
 use crate::calls::call_python;
+use crate::errors::{create_input_error, get_type_name};
 use crate::imports::get_imports;
 use crate::objects::get_decimal_class;
 

@@ -14,7 +14,7 @@ use slotdb::host::{ProcessIdentity, ReadyQueue};
 
 use crate::calls::call_python;
 use crate::imports::get_imports;
-use crate::operation::{get_runtime, lock_mutex};
+use crate::runtime::{get_runtime, lock_mutex};
 
 /// Resumes the tasks of one event loop. It holds no reference to the loop while no task waits.
 #[pyclass(frozen, module = "slotdb._native")]

@@ -3,14 +3,11 @@
 //! A `PyOnceLock` releases the GIL while it is initialized, and so does an import. A child that another thread forked
 //! then would wait for that initialization for ever, so none is left for a later call.
 
-use jiter::{FloatMode, PythonParse};
-use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyDict, PyIterator, PyMapping, PySequence, PyString, PyTuple, PyType};
+use pyo3::types::{PyDict, PyString, PyType};
 
-use crate::event_loop::Waiter;
-use crate::objects::{Dataclass, create_exact_decoder};
+use crate::dataclass::Dataclass;
 
 /// Defines [`Dataclasses`] with a field for each class.
 macro_rules! define_dataclasses {
@@ -38,7 +35,6 @@ pub struct Imports {
     /// The module `slotdb._errors`.
     pub errors: Py<PyModule>,
     pub decimal_class: Py<PyType>,
-    pub decode_exactly: Py<PyAny>,
     pub convert_to_text: Py<PyAny>,
     pub get_running_loop: Py<PyAny>,
     pub dispatchers: Py<PyDict>,
@@ -56,7 +52,6 @@ pub fn get_imports(py: Python<'_>) -> PyResult<&'static Imports> {
             dataclasses: Dataclasses::import(py)?,
             errors: py.import("slotdb._errors")?.unbind(),
             decimal_class: import("decimal", "Decimal")?.cast_into()?.unbind(),
-            decode_exactly: create_exact_decoder(py)?.unbind(),
             convert_to_text: import("slotdb._text", "convert_to_text")?.unbind(),
             get_running_loop: import("asyncio", "get_running_loop")?.unbind(),
             dispatchers: import("slotdb._event_loop", "DISPATCHERS")?.cast_into()?.unbind(),
@@ -66,18 +61,4 @@ pub fn get_imports(py: Python<'_>) -> PyResult<&'static Imports> {
             opcode_names: import("dis", "opname")?.extract()?,
         })
     })
-}
-
-/// Also initializes the cells of `pyo3` and `jiter` that this module's calls reach.
-#[pyfunction]
-pub fn load_imports(py: Python<'_>) -> PyResult<()> {
-    get_imports(py)?;
-    _ = (py.get_type::<Waiter>(), py.get_type::<PySequence>(), py.get_type::<PyMapping>(), py.get_type::<PyIterator>());
-    _ = PyTuple::empty(py).try_iter()?.size_hint();
-    PythonParse { float_mode: FloatMode::Decimal, ..PythonParse::default() }
-        .python_parse(py, b"0.5")
-        .map_err(|error| PyTypeError::new_err(error.to_string()))?;
-    // The first error of an argument's conversion initializes those that add its note.
-    _ = py.get_type::<crate::database::Database>().call1(((), 0, 0, 0, 0));
-    Ok(())
 }

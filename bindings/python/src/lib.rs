@@ -6,13 +6,17 @@
 mod arguments;
 mod calls;
 mod database;
+mod dataclass;
 mod discarded_items;
 mod encoder;
+mod errors;
 mod event_loop;
 mod imports;
 mod objects;
 mod operation;
+mod preload;
 mod results;
+mod runtime;
 mod streams;
 mod transaction;
 
@@ -23,8 +27,8 @@ mod _native {
         database::Database,
         discarded_items::ItemGuard,
         event_loop::Dispatcher,
-        imports::load_imports,
         operation::Operation,
+        preload::load_imports,
         streams::{BlockingIterator, Pages, View, Watch},
         transaction::{ReadWriteTransaction, TransactionBuilder},
     };

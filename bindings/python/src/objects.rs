@@ -4,58 +4,13 @@ use std::cell::Cell;
 
 use jiter::{FloatMode, PythonParse, StringCacheMode};
 use pyo3::exceptions::PyValueError;
-use pyo3::ffi;
 use pyo3::prelude::*;
-use pyo3::types::{IntoPyDict, PyFloat, PyInt, PyString, PyTuple, PyType};
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{IntoPyDict, PyFloat, PyInt, PyString, PyType};
 use slotdb::json::{NumberToken, find_long_numbers};
 
 use crate::calls::call_python;
 use crate::imports::get_imports;
-
-/// A frozen dataclass of `slotdb._types` with slots and no `__post_init__`.
-pub struct Dataclass {
-    class: Py<PyType>,
-    field_names: Vec<Py<PyString>>,
-}
-
-impl Dataclass {
-    pub fn import(py: Python<'_>, name: &str) -> PyResult<Self> {
-        let class = py.import("slotdb._types")?.getattr(name)?.cast_into::<PyType>()?;
-        Ok(Self { field_names: class.getattr("__match_args__")?.extract()?, class: class.unbind() })
-    }
-
-    /// Does what `__init__` does with a value for every field.
-    pub fn create_instance<'py>(&self, values: &Bound<'py, PyTuple>) -> PyResult<Bound<'py, PyAny>> {
-        assert_eq!(values.len(), self.field_names.len(), "a value is needed for each field of {}", self.class);
-        let py = values.py();
-        // SAFETY: this thread is attached. `object.__new__` allocates in the same way, and returns a new reference.
-        let instance =
-            unsafe { Bound::from_owned_ptr_or_err(py, ffi::PyType_GenericAlloc(self.class.as_ptr().cast(), 0)) }?;
-        for (name, value) in self.field_names.iter().zip(values.iter_borrowed()) {
-            set_frozen_attribute(&instance, name.bind(py), &value)?;
-        }
-        Ok(instance)
-    }
-
-    /// A shallow copy of the fields.
-    pub fn copy_instance<'py>(&self, instance: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        let values = self.field_names.iter().map(|name| instance.getattr(name)).collect::<PyResult<Vec<_>>>()?;
-        self.create_instance(&PyTuple::new(instance.py(), values)?)
-    }
-}
-
-/// `object.__setattr__`.
-pub fn set_frozen_attribute(
-    instance: &Bound<'_, PyAny>,
-    name: &Bound<'_, PyString>,
-    value: &Bound<'_, PyAny>,
-) -> PyResult<()> {
-    // SAFETY: the three objects are live.
-    match unsafe { ffi::PyObject_GenericSetAttr(instance.as_ptr(), name.as_ptr(), value.as_ptr()) } {
-        0 => Ok(()),
-        _ => Err(PyErr::fetch(instance.py())),
-    }
-}
 
 /// The type of a stored number that has a fraction or an exponent.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -98,11 +53,16 @@ pub fn decode_json<'py>(py: Python<'py>, text: &[u8]) -> PyResult<Bound<'py, PyA
 }
 
 fn decode_with_decimals<'py>(py: Python<'py>, text: &[u8]) -> PyResult<Bound<'py, PyAny>> {
-    call_python(get_imports(py)?.decode_exactly.bind(py), (String::from_utf8_lossy(text),))
+    call_python(get_exact_decoder(py)?, (String::from_utf8_lossy(text),))
 }
 
 /// A function like `json.loads` that rounds no number.
-pub fn create_exact_decoder(py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
+pub fn get_exact_decoder(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
+    static DECODER: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    Ok(DECODER.get_or_try_init(py, || create_exact_decoder(py).map(Bound::unbind))?.bind(py))
+}
+
+fn create_exact_decoder(py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
     let hooks = [("parse_float", wrap_pyfunction!(parse_float, py)?), ("parse_int", wrap_pyfunction!(parse_int, py)?)];
     py.import("json")?.call_method("JSONDecoder", (), Some(&hooks.into_py_dict(py)?))?.getattr("decode")
 }

@@ -12,9 +12,11 @@ use pyo3::exceptions::{PyRuntimeError, PyStopIteration};
 use pyo3::prelude::*;
 use slotdb::host::{HostRuntime, ProcessIdentity};
 
+use crate::errors::convert_error;
 use crate::event_loop::Waiter;
 use crate::objects::FractionType;
-use crate::results::{ToPython, convert_error};
+use crate::results::ToPython;
+use crate::runtime::{get_runtime, lock_mutex};
 
 /// How often a blocked caller runs Python's signal handlers.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -117,20 +119,4 @@ impl Operation {
         waiter.get().set_blocking(true);
         Ok(waiter)
     }
-}
-
-/// This process's runtime. A forked child starts its own, and leaves its copy of the parent's untouched.
-/// The lock is held only under the GIL, as `os.fork` is, so a child never inherits it locked.
-pub fn get_runtime(_py: Python<'_>) -> std::io::Result<&'static HostRuntime> {
-    static RUNTIME: Mutex<Option<(ProcessIdentity, &HostRuntime)>> = Mutex::new(None);
-    let mut current = lock_mutex(&RUNTIME);
-    let process = ProcessIdentity::get_current();
-    match *current {
-        Some((owner, runtime)) if owner == process => Ok(runtime),
-        _ => Ok(current.insert((process, Box::leak(Box::new(HostRuntime::start()?)))).1),
-    }
-}
-
-pub fn lock_mutex<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
 }

@@ -7,12 +7,12 @@ use pyo3::types::{PyBytes, PyList, PyTuple};
 use slotdb::json::{JsonFailedCheck, JsonPage, JsonVerdict, encode_range_token};
 use slotdb::model::KeyPartRef;
 use slotdb::{
-    Conflict, CursorPage, Error, FailedCheck, IndexInfo, InsertReceipt, Key, KeyVerdict, MutationResult, NodeStatus,
-    Outcome, Page, Position, RetentionStatus, Row, SubscriptionStatus, TableChange, TableChangeKind, TableChangeSet,
-    TableInfo, Value, Verdict,
+    Conflict, CursorPage, FailedCheck, IndexInfo, InsertReceipt, Key, KeyVerdict, MutationResult, NodeStatus, Outcome,
+    Page, Position, RetentionStatus, Row, SubscriptionStatus, TableChange, TableChangeKind, TableChangeSet, TableInfo,
+    Value, Verdict,
 };
 
-use crate::calls::call_python;
+use crate::errors::convert_error;
 use crate::imports::get_imports;
 use crate::objects::decode_json;
 
@@ -137,19 +137,4 @@ implement_to_python! {
 pub fn create_page<'py>(page: &Page, rows: Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
     let py = rows.py();
     create_instance!(py, Page, (rows, page.position.0, encode_range_token(&page.to_check())))
-}
-
-pub fn convert_error(py: Python<'_>, error: Error) -> PyErr {
-    create_exception(py, error).map_or_else(|error| error, PyErr::from_value)
-}
-
-fn create_exception(py: Python<'_>, error: Error) -> PyResult<Bound<'_, PyAny>> {
-    let errors = get_imports(py)?.errors.bind(py);
-    match &error {
-        Error::InvalidInput(cause) => call_python(&errors.getattr("InvalidInputError")?, (&cause.0,)),
-        Error::Refused(cause) => call_python(&errors.getattr("RefusedError")?, (cause.to_string(), cause.get_code())),
-        Error::OutcomeUnknown { intent_id, .. } => {
-            call_python(&errors.getattr("OutcomeUnknownError")?, (error.to_string(), intent_id.to_string()))
-        }
-    }
 }

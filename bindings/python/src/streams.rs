@@ -13,11 +13,13 @@ use slotdb::host::ProcessIdentity;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::arguments::parse_optional_duration;
+use crate::dataclass::Dataclass;
 use crate::discarded_items::DiscardedItems;
 use crate::imports::get_imports;
-use crate::objects::{Dataclass, FractionType};
-use crate::operation::{Operation, lock_mutex};
+use crate::objects::FractionType;
+use crate::operation::Operation;
 use crate::results::{ToPython, create_page};
+use crate::runtime::lock_mutex;
 
 struct Reader<S, T> {
     source: S,

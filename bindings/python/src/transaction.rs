@@ -9,13 +9,15 @@ use slotdb::model::{FieldUpdate, MutationKind};
 use slotdb::{Allocation, Check, Condition, Lookup, Position, Row, Value};
 
 use crate::arguments::{
-    create_input_error, parse_bounds, parse_comparison, parse_key, parse_keys, parse_optional_duration, parse_ranges,
-    parse_scan, parse_signed, parse_unsigned, parse_value,
+    parse_bounds, parse_comparison, parse_key, parse_keys, parse_optional_duration, parse_ranges, parse_scan,
+    parse_signed, parse_unsigned, parse_value,
 };
 use crate::encoder::encode_json;
+use crate::errors::{convert_error, create_input_error};
 use crate::objects::FractionType;
-use crate::operation::{Operation, lock_mutex};
-use crate::results::{ToPython, convert_error};
+use crate::operation::Operation;
+use crate::results::ToPython;
+use crate::runtime::lock_mutex;
 
 type Any<'py> = Bound<'py, PyAny>;
 type Selection<'py> = (String, Option<Any<'py>>, Option<Any<'py>>, Any<'py>, bool);

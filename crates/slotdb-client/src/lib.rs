@@ -31,6 +31,7 @@ mod sequential_map;
 mod tests;
 mod unfolded;
 mod view;
+mod watch_progress;
 mod watches;
 mod write_id;
 
@@ -60,8 +61,8 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientRequest, DenialCode, WriteLimit, get_timeout_ms};
 use slotdb_format::writer_day::WriterOwner;
 use unfolded::UnfoldedInserts;
-pub use view::{ReadLease, ViewRows};
-pub use watches::WatchProgress;
+pub use view::ViewRows;
+pub use watch_progress::{ReadLease, WatchProgress};
 use watches::Watches;
 pub use write_id::WriteId;
 

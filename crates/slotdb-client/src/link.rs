@@ -12,14 +12,12 @@ use slotdb_format::wire::ClientRequest;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::liveness::Liveness;
+use super::liveness::{MAX_PING_TIMEOUT, PING_TIMEOUT};
 use super::{Client, ClientOutput, CloseReason, RefusalReason};
 
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_millis(150);
-/// With the silence before the ping, a client leaves a paused leader before its successor's first commit.
-const PING_TIMEOUT: Duration = Duration::from_millis(50);
 /// Timeouts double up to these. A client that knows only one node starts there, as it has no alternative.
 pub(super) const MAX_CONNECT_TIMEOUT: Duration = CONNECT_TIMEOUT.saturating_mul(16);
-pub(super) const MAX_PING_TIMEOUT: Duration = PING_TIMEOUT.saturating_mul(32);
 const MAX_BACKOFF_DOUBLINGS: usize = 4;
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 /// How long a node that is being left may answer the requests in flight, which are otherwise ambiguous.

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use slotdb_format::time::Instant;
 
-use super::link::MAX_PING_TIMEOUT;
-
 /// Silence after which a ping is sent.
 const PING_DELAY: Duration = Duration::from_millis(50);
+/// With the silence before the ping, a client leaves a paused leader before its successor's first commit.
+pub(super) const PING_TIMEOUT: Duration = Duration::from_millis(50);
+pub(super) const MAX_PING_TIMEOUT: Duration = PING_TIMEOUT.saturating_mul(32);
 /// A bulk write that waits for a segment takes longer than `PING_DELAY`, and a ping would double its packets.
 /// The silence may therefore last somewhat longer than such writes do, up to this multiple.
 const MAX_PING_DELAY_FACTOR: u32 = 4;

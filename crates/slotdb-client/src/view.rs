@@ -1,30 +1,13 @@
 //! A copy of one range, which a watch keeps current and which answers as a `Local` scan would.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use slotdb_format::ids::Position;
 use slotdb_format::model::{Key, Row, TableChange, TableChangeKind};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::time::{Instant, Timestamp};
+use slotdb_format::time::Instant;
 
 use super::WatchProgress;
-
-/// A node's statement that its state, and so the progress of its watches, is fresh.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ReadLease {
-    /// When the client started the request, which is before the node got it.
-    pub start: Instant,
-    pub(super) duration: Duration,
-    /// See [`slotdb_format::model::QueryResult::WatchProgress`].
-    pub(super) overdue_time: Timestamp,
-}
-
-impl ReadLease {
-    pub(super) fn get_end(&self) -> Instant {
-        self.start + self.duration
-    }
-}
 
 pub struct ViewRows(BTreeMap<Key, Row>);
 

@@ -11,22 +11,13 @@ use slotdb_format::ids::{ConnectionId, Position, RequestId};
 use slotdb_format::limits::{DEFAULT_TIMEOUT, MAX_WATCH_WAIT};
 use slotdb_format::model::{Consistency, Name, Query, QueryResult, ReadResponse};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::time::{Instant, Timestamp};
+use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError};
 
-use super::{Client, ClientOutput, ReadLease, Reply, Request};
+use super::{Client, ClientOutput, ReadLease, Reply, Request, WatchProgress};
 
 /// A view's lease lasts up to 300 ms, and is renewed this many times in each `MAX_WATCH_WAIT`.
 const LEASE_RENEWAL_COUNT: u32 = 10;
-
-/// Every open watch has got its changes up to `position`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct WatchProgress {
-    pub position: Position,
-    /// The log time of `position`.
-    pub time: Timestamp,
-    pub lease: Option<ReadLease>,
-}
 
 #[derive(Default)]
 pub(super) struct Watches {

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use slotdb_format::latency::LatencyEstimator;
 use tokio::time::Instant;
 
+use crate::bucket::join_chunks;
 use crate::bucket::rate_limits::RateLimiter;
 
 const EARLY_ATTEMPT_COUNT: u32 = 3;
@@ -73,10 +74,6 @@ impl GetHedger {
         }
         result
     }
-}
-
-pub(crate) fn join_chunks(chunks: Vec<Bytes>) -> Bytes {
-    <[Bytes; 1]>::try_from(chunks).map_or_else(|chunks| chunks.concat().into(), |[chunk]| chunk)
 }
 
 /// The second attempt starts after `delay`, and each further one after three times the delay before it.

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload};
@@ -21,6 +22,7 @@ use slotdb_format::store::{
     INBOX_DIRECTORY, ObjectName, PutCondition, StoreRequest, StoreResponse, StoredObject, ZONAL_BUCKET_DIRECTORY,
 };
 use slotdb_format::time::KEY_WRITE_INTERVAL;
+use slotdb_mirror::MirrorBucket;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinHandle;
@@ -318,4 +320,12 @@ fn is_abort_list_path(path: &Path) -> bool {
 
 pub(crate) fn to_storage_error(error: impl ToString) -> StorageError {
     StorageError::Unavailable(error.to_string())
+}
+
+/// The client must be from [`ObjectClient::from_bucket`].
+impl MirrorBucket for ObjectClient {
+    fn start_request(&self, request: StoreRequest) -> BoxFuture<'static, StoreResponse> {
+        let client = self.clone();
+        Box::pin(async move { client.execute_zonal_request(request).await })
+    }
 }

@@ -4,8 +4,12 @@
 //! writes (on the leader only), the multi-version memory layers from newest to oldest, and the
 //! checkpoint. Only [`Snapshot`] queries and [`LoadRequest`]s wait for I/O.
 
+mod base_reads;
 mod catalog;
+mod checkpoint_changes;
+mod committed;
 mod erasure;
+mod key_hash;
 pub mod keyspace;
 mod load;
 mod query;
@@ -13,12 +17,16 @@ pub mod scheduler;
 mod separation;
 mod sequencer;
 mod state;
+mod writer_record;
 mod writers;
 
 pub use catalog::mirror::decode_mirror_effect;
 pub use catalog::{Catalog, CatalogExtension, Format1Catalog, Format2Catalog};
-pub use erasure::hashed_keys::create_hashed_key;
+pub use checkpoint_changes::{CheckpointChanges, collect_changes, collect_sweep_changes, collect_table_rows};
+pub use committed::summary::WriteSummary;
+pub use committed::{DirectAdmission, State};
 pub use erasure::key_erasure::check_key_erasure;
+pub use key_hash::create_hashed_key;
 pub use load::{LoadRequest, LoadedRecords};
 pub use query::changes::ChangePage;
 pub use query::find_key_results;
@@ -26,13 +34,9 @@ pub use query::row_writes::{MatchedBatch, RowWrite, RowWriteReader};
 pub use separation::{BuiltSegment, build_segment};
 pub use sequencer::{BackgroundStep, KeyProbe, Sequencer};
 pub use slotdb_format::wire::SeparatedSubmission;
-pub use state::checkpoint::{
-    Checkpoint, CheckpointChanges, SealedLayer, collect_changes, collect_sweep_changes, collect_table_rows,
-};
-pub use state::committed::{DirectAdmission, State};
+pub use state::checkpoint::{Checkpoint, SealedLayer};
 pub use state::partial_state::PartialState;
 pub use state::snapshot::Snapshot;
-pub use state::summary::WriteSummary;
 pub use state::view::StateView;
 pub use state::written_keys::{BatchWrites, SortBudget, WrittenKeys};
-pub use writers::record::IntentStatus;
+pub use writer_record::IntentStatus;

@@ -17,7 +17,7 @@ use object_store::{PutMode, PutOptions};
 
 use super::http_errors::create_invalid_request_error;
 use super::probe_paths::create_probe_path;
-use super::retry::{INCOMPLETE_UPLOAD_CODES, find_error_code, find_status};
+use super::store_errors::{INCOMPLETE_UPLOAD_CODES, find_error_code, find_status};
 use super::{Bucket, BucketError, retry_request};
 
 /// The extension of a PUT whose body the transport changes after its checksums are computed.

@@ -11,8 +11,8 @@ use slotdb_format::store::{ObjectVersion, PutCondition};
 use slotdb_format::store_proxy::{ObjectMetadata, ProxyOperation, ProxyResult};
 use slotdb_format::time::Timestamp;
 
-use super::listing::{Page, PageSource};
-use super::retry::{find_status, is_put_conflict};
+use super::page_source::{Page, PageSource};
+use super::store_errors::{is_put_conflict, is_throttled};
 use super::to_put_mode;
 
 /// One of a bucket's two clients.
@@ -99,15 +99,6 @@ impl DirectStore {
         ProxyResult::Failed { message: error.to_string(), is_throttled: is_throttled(&error) }
     }
 }
-
-pub(super) fn is_throttled(error: &Error) -> bool {
-    matches!(find_status(error), Some(429 | 503))
-        || matches!(error, Error::Generic { source, .. } if source.is::<ThrottledAtPeer>())
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub(super) struct ThrottledAtPeer(pub String);
 
 /// The error is transient.
 pub(super) fn create_error(source: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {

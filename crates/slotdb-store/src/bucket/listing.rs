@@ -1,31 +1,18 @@
 //! Listings, page by page, and without the keys that are no `object_store` paths.
 
-use std::sync::Arc;
-
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectMeta;
 use object_store::client::{HttpError, HttpResponse};
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use slotdb_format::store::MAX_LISTED_INBOX_OBJECTS;
 
 use super::direct_store::DirectStore;
+use super::page_source::Page;
 use super::responses::find_element_text;
 use super::{Bucket, BucketError};
 
 /// The element of an object and that of its key, in a listing of S3 or Google Cloud Storage and in one of Azure.
 const OBJECT_ELEMENTS: [(&str, &str); 2] = [("Contents", "Key"), ("Blob", "Name")];
-
-/// A client without its prefix. `PrefixStore` lists only as one stream, in which an empty page is not visible.
-pub(super) struct PageSource {
-    pub store: Arc<dyn PaginatedListStore>,
-    pub prefix: Path,
-}
-
-pub(super) struct Page {
-    pub objects: Vec<ObjectMeta>,
-    pub next_token: Option<String>,
-}
 
 impl Bucket {
     /// One attempt for each page. Objects that `parse_object` skips do not count toward `MAX_LISTED_INBOX_OBJECTS`,
@@ -69,27 +56,6 @@ impl Bucket {
             return Err(BucketError::WrongAnswer("a page of a listing names itself as the next page"));
         }
         Ok(page)
-    }
-}
-
-impl PageSource {
-    pub async fn list_page(
-        &self,
-        directory: &Path,
-        start_after: Option<&Path>,
-        page_token: Option<String>,
-        max_keys: Option<usize>,
-    ) -> object_store::Result<Page> {
-        let Self { store, prefix } = self;
-        let add_prefix = |path: &Path| Path::from_iter(prefix.parts().chain(path.parts())).to_string();
-        let (offset, key_prefix) = (start_after.map(add_prefix), add_prefix(directory) + "/");
-        let options = PaginatedListOptions { offset, page_token, max_keys, ..Default::default() };
-        let page = store.list_paginated(Some(&key_prefix), options).await?;
-        let objects = page.result.objects.into_iter().filter_map(|object| {
-            let location = Path::from_iter(object.location.prefix_match(prefix)?);
-            Some(ObjectMeta { location, ..object })
-        });
-        Ok(Page { objects: objects.collect(), next_token: page.page_token.filter(|token| !token.is_empty()) })
     }
 }
 

@@ -1,14 +1,9 @@
 //! Opens the bucket of a mirror, which may have another provider and other credentials than its primary's.
-use futures::FutureExt;
-use futures::future::BoxFuture;
-use slotdb_format::store::{StoreRequest, StoreResponse};
-use slotdb_mirror::MirrorBucket;
 
 use super::environment::Environment;
 use super::options::BucketClass;
 use super::store_clock::StoreClock;
 use super::{Bucket, BucketError, BucketOptions, Credentials, parse_bucket_url};
-use crate::ObjectClient;
 
 /// Each precedes the name of a provider's variable, as in `SLOTDB_MIRROR_AWS_ACCESS_KEY_ID`.
 const MIRROR_VARIABLE_PREFIX: &str = "SLOTDB_MIRROR_";
@@ -90,14 +85,6 @@ fn select_settings(
     options.endpoint = endpoint.clone().or(options.endpoint);
     options.credentials = credentials.clone().or(options.credentials);
     (options, Environment(variables))
-}
-
-/// The client must be from [`ObjectClient::from_bucket`].
-impl MirrorBucket for ObjectClient {
-    fn start_request(&self, request: StoreRequest) -> BoxFuture<'static, StoreResponse> {
-        let client = self.clone();
-        async move { client.execute_zonal_request(request).await }.boxed()
-    }
 }
 
 #[cfg(test)]

@@ -18,6 +18,7 @@ mod measurement;
 mod mirror;
 mod options;
 pub(crate) mod pacing;
+mod page_source;
 mod probe;
 mod probe_paths;
 #[cfg(test)]
@@ -40,6 +41,7 @@ mod signature;
 mod slot_downloads;
 mod startup;
 mod store_clock;
+pub(crate) mod store_errors;
 mod success;
 #[cfg(test)]
 mod test_server;
@@ -70,6 +72,7 @@ pub use options::{BucketError, BucketOptions, Credentials};
 pub use providers::{parse_bucket_url, parse_endpoint};
 pub(crate) use retry::retry_request;
 pub use routed_store::StoreRoutes;
+pub(crate) use slot_downloads::join_chunks;
 
 use counters::RequestCounters;
 use direct_store::DirectStore;

@@ -6,6 +6,8 @@ use std::time::Duration;
 use object_store::path::Path;
 use slotdb_format::codec::DecodeError;
 
+use super::store_errors::{find_status, is_throttled, is_transient};
+
 /// Settings that are `None` come from the provider's `AWS_*`, `GOOGLE_*` or `AZURE_*` environment variables.
 #[derive(Clone, Debug)]
 pub struct BucketOptions {
@@ -120,7 +122,7 @@ impl BucketError {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Timeout { .. } | Self::WriteNotVisible | Self::TooManyRequests { .. } => true,
-            Self::Store(error) => super::retry::is_transient(error),
+            Self::Store(error) => is_transient(error),
             Self::Shared(cause) | Self::ProbeFailed { cause, .. } => cause.is_transient(),
             _ => false,
         }
@@ -136,11 +138,11 @@ impl BucketError {
 
     /// Whether the store asks for fewer requests.
     pub(crate) fn is_throttled(&self) -> bool {
-        matches!(self, Self::Store(error) if super::direct_store::is_throttled(error))
+        matches!(self, Self::Store(error) if is_throttled(error))
     }
 
     /// For a write, whether the store may be one that accepts one write a second to a key.
     pub(super) fn is_key_limited(&self) -> bool {
-        matches!(self, Self::Store(error) if super::retry::find_status(error) == Some(429))
+        matches!(self, Self::Store(error) if find_status(error) == Some(429))
     }
 }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use slotdb_format::log::ZonalBucketId;
-use slotdb_format::store_proxy::{ProxyRequest, ProxyResponse, ProxyResult};
+use slotdb_format::store_proxy::{ProxyRequest, ProxyResponse};
 
 use super::Bucket;
 use super::options::BucketClass;
 use super::routed_store::{RoutedStore, StoreRoutes};
+use super::store_errors::create_failure;
 use super::transport::STALL_TIMEOUT_FACTOR;
 use crate::read_monotonic_clock;
 
@@ -34,8 +35,4 @@ impl Bucket {
         let sample = self.get_clock_sample().filter(|sample| sample.sent_at >= started_at);
         ProxyResponse { result, store_time: sample.map(|sample| sample.store_time) }
     }
-}
-
-pub(crate) fn create_failure(cause: impl ToString) -> ProxyResponse {
-    ProxyResponse { result: ProxyResult::Failed { message: cause.to_string(), is_throttled: false }, store_time: None }
 }

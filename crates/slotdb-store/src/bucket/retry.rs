@@ -3,30 +3,21 @@
 //! `object_store`'s own retries are disabled. They do not cover a 409 on an overwrite, a conditional
 //! PUT that times out, a broken listing, or one key of a bulk delete.
 
-use std::error::Error as StdError;
 use std::time::Duration;
 
 use futures::TryFutureExt;
-use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
-use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload, RetryError};
+use object_store::{ObjectStore, PutPayload};
 use slotdb_format::store::PutCondition;
 use slotdb_format::time::KEY_WRITE_INTERVAL;
 use tokio::time::Instant;
 
-use super::responses::find_element_text;
+use super::store_errors::is_put_conflict;
 use super::{BucketError, to_put_error, to_put_mode};
 
 /// Counts from the first failure, so that an attempt that stalled for longer is retried too.
 pub const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const FIRST_DELAY: Duration = Duration::from_millis(50);
-/// With status 400, these report an upload that the store has not received whole, and so has not verified.
-pub(super) const INCOMPLETE_UPLOAD_CODES: [&str; 2] = ["RequestTimeout", "IncompleteBody"];
-/// With status 400, stores report an upload that was damaged in transit.
-const DAMAGED_UPLOAD_CODES: [&str; 4] =
-    ["BadDigest", "XAmzContentSHA256Mismatch", "XAmzContentChecksumMismatch", "Md5Mismatch"];
-/// `object_store` reports the result of one key of a bulk delete only as text. These endings are denials.
-const DENIED_KEY_SUFFIXES: [&str; 3] = ["(code: AccessDenied)", "(code: 401)", "(code: 403)"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Access {
@@ -99,38 +90,4 @@ pub(crate) async fn attempt_put(
     let is_create = condition == PutCondition::CreateOnly;
     let Err(error) = store.put_opts(path, payload, to_put_mode(condition).into()).await else { return Ok(()) };
     Err(if is_put_conflict(store, path, is_create, &error).await { error.into() } else { to_put_error(path, error) })
-}
-
-/// Status 409 means "send it again" on S3, and "the object exists" on Azure.
-pub(super) async fn is_put_conflict(store: &dyn ObjectStore, path: &Path, is_create: bool, error: &Error) -> bool {
-    find_status(error) == Some(409) && !(is_create && store.head(path).await.is_ok())
-}
-
-pub(super) fn is_transient(error: &Error) -> bool {
-    match find_status(error) {
-        Some(408 | 409 | 429) => true,
-        Some(400) => find_error_code(error)
-            .is_some_and(|code| DAMAGED_UPLOAD_CODES.contains(&code) || INCOMPLETE_UPLOAD_CODES.contains(&code)),
-        Some(300..=499 | 501) => false,
-        // S3 can also report an internal error in the body of a response with status 200.
-        Some(_) => true,
-        None => {
-            let is_invalid =
-                find_source::<HttpError>(error).map(HttpError::kind) == Some(HttpErrorKind::InvalidRequest);
-            let is_denied = || DENIED_KEY_SUFFIXES.iter().any(|suffix| error.to_string().ends_with(suffix));
-            matches!(error, Error::Generic { .. }) && !is_invalid && !is_denied()
-        }
-    }
-}
-
-pub(super) fn find_status(error: &Error) -> Option<u16> {
-    Some(find_source::<RetryError>(error)?.status()?.as_u16())
-}
-
-pub(super) fn find_error_code(error: &Error) -> Option<&str> {
-    find_element_text(find_source::<RetryError>(error)?.body()?, "Code")
-}
-
-fn find_source<T: StdError + 'static>(error: &Error) -> Option<&T> {
-    std::iter::successors(error.source(), |&error| error.source()).find_map(|error| error.downcast_ref())
 }

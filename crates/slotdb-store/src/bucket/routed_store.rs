@@ -20,11 +20,11 @@ use slotdb_format::store_proxy::{ProxyOperation, ProxyRequest, ProxyResponse, Pr
 use slotdb_format::time::{Instant, StoreClockSample};
 use slotdb_routes::{Attempt, Outcome, RequestInfo, Route, RouteClock, Router};
 
-use super::direct_store::{DirectStore, Response, ThrottledAtPeer, create_error, from_metadata, is_throttled};
-use super::listing::Page;
+use super::direct_store::{DirectStore, Response, create_error, from_metadata};
+use super::page_source::Page;
 use super::probe_paths::PROBE_DIRECTORY;
-use super::proxy::create_failure;
 use super::store_clock::StoreClock;
+use super::store_errors::{ThrottledAtPeer, create_failure, is_throttled};
 use crate::read_monotonic_clock;
 
 type ForwardRequest = dyn Fn(&str, ProxyRequest) -> BoxFuture<'static, Result<ProxyResponse, String>> + Send + Sync;

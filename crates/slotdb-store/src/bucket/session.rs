@@ -17,8 +17,8 @@ use tokio::time::Instant;
 use super::credentials::{MAX_AGE, refresh_in_background};
 use super::http_errors::create_invalid_request_error;
 use super::responses::find_element_text;
-use super::retry::is_transient;
 use super::signature::sign_request;
+use super::store_errors::is_transient;
 use super::transport::Connector;
 
 const SIGNING_SERVICE: &str = "s3express";

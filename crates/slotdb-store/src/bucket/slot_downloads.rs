@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use object_store::GetResult;
@@ -58,5 +59,9 @@ async fn read_body(
         chunks.push(chunk?);
         has_progress.store(true, Ordering::Relaxed);
     }
-    Ok(to_stored_object(metadata, crate::hedge::join_chunks(chunks)))
+    Ok(to_stored_object(metadata, join_chunks(chunks)))
+}
+
+pub(crate) fn join_chunks(chunks: Vec<Bytes>) -> Bytes {
+    <[Bytes; 1]>::try_from(chunks).map_or_else(|chunks| chunks.concat().into(), |[chunk]| chunk)
 }

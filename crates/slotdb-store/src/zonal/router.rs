@@ -19,7 +19,7 @@ use tokio::sync::OnceCell;
 
 use super::client::ZonalClient;
 use super::options::ZonalOptions;
-use crate::bucket::proxy::create_failure;
+use crate::bucket::store_errors::create_failure;
 use crate::bucket::{Bucket, BucketError, retry_request};
 
 /// Once two buckets have answered their probes, a starting node waits this fraction of a request timeout for the third.

@@ -14,10 +14,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::log::{StateKey, StoredValue};
 use slotdb_format::model::json::Document;
-use slotdb_format::model::{IndexBuildInfo, IndexInfo, InvalidInput, Name, Value};
+use slotdb_format::model::{DeclaredField, IndexBuildInfo, IndexInfo, InvalidInput, Name, Value};
 use slotdb_format::time::Timestamp;
-
-use super::index_options::IndexOptions;
 
 /// The two errors of a build. Every token may read them and no purge erases them, so they name no row.
 pub(crate) const DUPLICATE_ERROR: &str = "some rows have the same indexed values";
@@ -135,4 +133,23 @@ impl Index {
 
 pub(crate) fn create_entry_value(row_key: &Bytes, expires_at: Option<Timestamp>) -> StoredValue {
     StoredValue::Live { value: Value::Bytes(row_key.clone()), expires_at }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum IndexOptions {
+    Include {
+        paths: Vec<String>,
+        /// The member names of each indexed and each included path.
+        stored_names: Vec<Vec<String>>,
+    },
+    Schema(Vec<DeclaredField>),
+}
+
+impl IndexOptions {
+    /// `None` if there are no `included_paths`.
+    pub fn include(indexed_paths: &[String], included_paths: &[String]) -> Option<Self> {
+        let split_path = |path: &String| path.split('.').map(str::to_owned).collect();
+        let stored_names = indexed_paths.iter().chain(included_paths).map(split_path).collect();
+        (!included_paths.is_empty()).then(|| Self::Include { paths: included_paths.to_vec(), stored_names })
+    }
 }

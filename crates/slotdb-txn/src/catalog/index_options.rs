@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::limits::MAX_INCLUDED_BYTES;
 use slotdb_format::log::{Effect, StateKey};
@@ -18,7 +17,7 @@ use slotdb_format::model::{
 };
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 
-use super::index::{Index, IndexStatus};
+use super::index::{Index, IndexOptions, IndexStatus};
 use super::{Catalog, Table};
 use crate::keyspace::{CATALOG, create_effect};
 
@@ -28,25 +27,6 @@ pub(crate) const SCHEMA_NAME: &str = "\0schema";
 
 /// By the keyspace of an index.
 pub(super) type IndexOptionsMap = Arc<BTreeMap<KeyspaceId, Arc<IndexOptions>>>;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum IndexOptions {
-    Include {
-        paths: Vec<String>,
-        /// The member names of each indexed and each included path.
-        stored_names: Vec<Vec<String>>,
-    },
-    Schema(Vec<DeclaredField>),
-}
-
-impl IndexOptions {
-    /// `None` if there are no `included_paths`.
-    pub fn include(indexed_paths: &[String], included_paths: &[String]) -> Option<Self> {
-        let split_path = |path: &String| path.split('.').map(str::to_owned).collect();
-        let stored_names = indexed_paths.iter().chain(included_paths).map(split_path).collect();
-        (!included_paths.is_empty()).then(|| Self::Include { paths: included_paths.to_vec(), stored_names })
-    }
-}
 
 impl Index {
     pub fn get_included_paths(&self) -> &[String] {

@@ -14,7 +14,7 @@ use slotdb_format::time::Timestamp;
 use slotdb_lsm::compaction::Change;
 use slotdb_lsm::{LayerBatch, LoadError, ScanRequest, Scanner, break_if};
 
-use crate::erasure::hashed_keys::{create_hashed_key, is_hashed_key};
+use crate::key_hash::{create_hashed_key, is_hashed_key};
 use crate::keyspace::{IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, create_ordered_key, get_key_time, split_ordered_key};
 use crate::{Catalog, Checkpoint};
 

@@ -9,29 +9,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use sha2::{Digest, Sha256};
 use slotdb_format::block::{BlockSlice, Record, RecordHeader};
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::{LoggedValue, StateKey};
 use slotdb_lsm::table::ReadPriority;
 use slotdb_lsm::{BaseReader, LoadError, ScanRequest, SharedBase};
 
+use crate::key_hash::create_hashed_key;
 use crate::keyspace::IDEMPOTENCY_KEYS;
 use crate::{Catalog, Checkpoint};
-
-/// No row key and no UTF-8 text starts with this byte, and `KeyRange::all()` ends at it.
-const HASH_TAG: u8 = 0xFF;
-const HASH_BYTES: usize = 16;
-
-/// Where a checkpoint stores the record of `key` once a purge has passed it. Part of the stored format.
-pub fn create_hashed_key(keyspace: KeyspaceId, key: &[u8]) -> StateKey {
-    let hash = Sha256::new().chain_update(keyspace.0.to_be_bytes()).chain_update(key).finalize();
-    StateKey { keyspace, key: [&[HASH_TAG], &hash[..HASH_BYTES]].concat().into() }
-}
-
-pub(crate) fn is_hashed_key(key: &[u8]) -> bool {
-    key.first() == Some(&HASH_TAG)
-}
 
 /// `record` is the verdict or the time of `idempotency_key`. Returns it unless a later entry has expired it by its hash.
 /// `get_logged` reads the entries that are in memory.

@@ -15,7 +15,7 @@ use slotdb_lsm::compaction::Change;
 use slotdb_lsm::{BaseReader, HeaderReader, LoadError, ScanRequest, Scanner, break_if, get_successor};
 
 use crate::erasure::erase_copies;
-use crate::erasure::hashed_keys::{create_hashed_key, is_hashed_key};
+use crate::key_hash::{create_hashed_key, is_hashed_key};
 use crate::keyspace::{
     FIRST_USER_KEYSPACE, IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, KEY_HASHING, create_effect, create_ordered_key,
     decode_stored_value, encode_stored_value, get_creation_position, split_ordered_key,

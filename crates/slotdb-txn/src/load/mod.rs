@@ -3,7 +3,6 @@
 //! An operation reads through a [`Loader`]. If a record is not in memory, the operation has no
 //! effect and returns a [`LoadRequest`]; the caller executes it elsewhere and retries with the result.
 
-pub(crate) mod base_reads;
 mod key_listing;
 mod priority;
 mod range_expiry;

@@ -12,7 +12,7 @@ use slotdb_format::model::Value;
 use slotdb_lsm::{BaseReader, LoadError};
 
 use super::value_need::{ValueNeed, create_valueless_record};
-use crate::load::base_reads::{MAX_CONCURRENT_READS, select_load_priority};
+use crate::base_reads::{MAX_CONCURRENT_READS, select_load_priority};
 use crate::state::view::KeyWatch;
 
 #[derive(Clone)]

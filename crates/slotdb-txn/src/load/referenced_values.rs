@@ -11,10 +11,10 @@ use slotdb_format::segment::ValueReference;
 use slotdb_lsm::LoadError;
 use slotdb_lsm::segments::{ValueRequest, ValueSource};
 
-use super::base_reads::select_load_priority;
 use super::value_need::create_valueless_record;
 use super::{Deferred, Loader, ValueNeed};
 use crate::StateView;
+use crate::base_reads::select_load_priority;
 
 #[derive(Clone, Default)]
 pub(super) struct LoadedValues {

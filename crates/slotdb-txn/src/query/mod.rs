@@ -27,7 +27,7 @@ pub use self::key_verdict::find_key_results;
 use self::rows::{FoundRow, ReserveBytes, RowReader, UnfoldedRecords, detach_row};
 use super::Snapshot;
 use super::keyspace::get_creation_position;
-use crate::load::base_reads::{MAX_CONCURRENT_READS, select_priority};
+use crate::base_reads::{MAX_CONCURRENT_READS, select_priority};
 
 impl Snapshot {
     /// Answers every query but a watch. A `LoadError` becomes `Refusal::Unavailable`.

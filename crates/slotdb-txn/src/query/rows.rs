@@ -14,7 +14,7 @@ use slotdb_lsm::segments::ValueRequest;
 use slotdb_lsm::table::ReadPriority;
 
 use crate::Snapshot;
-use crate::load::base_reads::MAX_CONCURRENT_READS;
+use crate::base_reads::MAX_CONCURRENT_READS;
 
 /// The headers that one read has in flight.
 pub(super) const MAX_CONCURRENT_LOOKUPS: usize = 2 * MAX_CONCURRENT_READS;

@@ -15,9 +15,9 @@ use slotdb_lsm::{BaseReader, HeaderReader, LoadError, PageCache, ScanRequest, Sc
 use super::page::{MAX_SCANNED_BYTES, PageBuilder};
 use super::rows::{MAX_CONCURRENT_LOOKUPS, ReserveBytes, RowReader, UnfoldedRecords};
 use crate::Snapshot;
+use crate::base_reads::{MAX_CONCURRENT_READS, select_priority};
 use crate::catalog::Table;
 use crate::catalog::index::{Index, create_entry_value};
-use crate::load::base_reads::{MAX_CONCURRENT_READS, select_priority};
 
 /// Index entries whose rows are read together, once the page has shown the size of its rows.
 const MAX_RESOLVED_ENTRIES: usize = 16 * MAX_CONCURRENT_LOOKUPS;

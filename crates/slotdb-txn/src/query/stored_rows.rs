@@ -11,7 +11,7 @@ use slotdb_lsm::yield_once;
 
 use super::rows::{ReserveBytes, RowReader, UnfoldedRecords, detach_row};
 use crate::Snapshot;
-use crate::load::base_reads::{MAX_CONCURRENT_READS, select_priority};
+use crate::base_reads::{MAX_CONCURRENT_READS, select_priority};
 
 impl Snapshot {
     /// The rows of all `keys` at `position`. `None` if one is not in memory, or if their values exceed `max_bytes`.

@@ -8,7 +8,7 @@ use slotdb_format::model::Query;
 use slotdb_format::segment::SegmentError;
 
 use crate::Snapshot;
-use crate::load::base_reads::select_priority;
+use crate::base_reads::select_priority;
 
 impl Snapshot {
     /// Prepares `batches` for [`Self::collect_changes`]: every row that `query` watches gets its value inline. It

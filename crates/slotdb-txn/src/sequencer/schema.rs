@@ -14,8 +14,8 @@ use slotdb_lsm::{RangeTombstone, get_successor};
 use super::indexed_row::{IndexedRow, create_entry_effects};
 use super::subscriptions::check_subscriptions;
 use super::view::{Stop, View};
-use crate::catalog::index::{Index, IndexStatus};
-use crate::catalog::index_options::{IndexOptions, SCHEMA_NAME};
+use crate::catalog::index::{Index, IndexOptions, IndexStatus};
+use crate::catalog::index_options::SCHEMA_NAME;
 use crate::catalog::{Catalog, PURGE_KEY, Retention, Table, WRITER_DAY_KEY};
 use crate::erasure::hashing_pass::create_hashing_request;
 use crate::keyspace::{

@@ -15,11 +15,11 @@ use slotdb_format::wire::SeparatedValues;
 use slotdb_lsm::{Run, ScanRequest};
 
 use super::KeyProbe;
+use super::contended_rows::ContendedRows;
 use super::field_cache::FieldCache;
 use super::json_evaluator::JsonEvaluator;
 use super::overlay::Overlay;
 use super::pools::Pools;
-use super::references::ContendedRows;
 use crate::catalog::Table;
 use crate::load::{Deferred, Loader, ValueNeed};
 use crate::{Catalog, StateView};

@@ -1,10 +1,7 @@
-//! The committed state, its snapshots and its checkpoints.
+//! Checkpoints, and the snapshots and views of the layers above one.
 
 pub(crate) mod checkpoint;
-pub(crate) mod committed;
 pub(crate) mod partial_state;
 pub(crate) mod snapshot;
-pub(crate) mod summary;
-pub(crate) mod sweep;
 pub(crate) mod view;
 pub(crate) mod written_keys;

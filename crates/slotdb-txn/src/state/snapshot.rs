@@ -9,7 +9,7 @@ use slotdb_format::time::Timestamp;
 use slotdb_lsm::segments::{SegmentReader, ValueRequest, ValueSource};
 use slotdb_lsm::{KeyHash, Layer, LoadError, PageCache, ScanRequest, Scanner};
 
-use crate::load::base_reads::{load_records, select_priority};
+use crate::base_reads::{load_records, select_priority};
 use crate::{Catalog, Checkpoint};
 
 pub(crate) struct LayerStack {

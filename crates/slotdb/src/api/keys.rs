@@ -3,31 +3,7 @@
 use slotdb_format::model::{Query, QueryResult};
 
 use super::{Database, create_mismatch_error};
-use crate::{Consistency, Error, MutationResult, Outcome, Position, RefusalReason, Result, Verdict};
-
-/// The verdict that an idempotency key has.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct KeyVerdict {
-    /// The position of the key's first use.
-    pub position: Position,
-    pub outcome: Outcome,
-    /// As [`Verdict::results`].
-    pub results: Vec<MutationResult>,
-    /// As [`Verdict::are_results_lost`].
-    pub are_results_lost: bool,
-}
-
-impl KeyVerdict {
-    pub fn is_committed(&self) -> bool {
-        self.outcome == Outcome::Committed
-    }
-}
-
-impl From<Verdict> for KeyVerdict {
-    fn from(Verdict { position, outcome, results, are_results_lost, .. }: Verdict) -> Self {
-        Self { position, outcome, results, are_results_lost }
-    }
-}
+use crate::{Consistency, Error, KeyVerdict, MutationResult, Position, RefusalReason, Result};
 
 impl Database {
     /// The verdict of `idempotency_key`, or `None` if it has none yet. It is a read with this handle's

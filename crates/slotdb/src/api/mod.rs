@@ -17,6 +17,7 @@ mod serializable;
 pub(crate) mod subscriptions;
 mod transaction;
 mod update;
+mod verdict;
 mod view;
 mod watch;
 mod watch_snapshot;
@@ -26,7 +27,6 @@ pub use cursor::CursorPage;
 pub use database::Database;
 pub use index_violations::{DuplicateGroup, IndexViolations};
 pub use keyed_run::KeyedRun;
-pub use keys::KeyVerdict;
 pub use read::{Conflicts, Lookup};
 pub use scan::{Count, Page, Pages, Scan, create_deleted_range, create_key_range};
 pub use schema::IndexDefinition;
@@ -34,9 +34,10 @@ pub use serializable::ReadWriteTransaction;
 use slotdb_format::time::convert_to_ms;
 pub use transaction::TransactionBuilder;
 pub use update::create_field_updates;
+pub use verdict::{KeyVerdict, Verdict};
 pub use view::View;
 pub use watch::{Watch, WatchItem, WatchOptions};
-pub use write::{InsertReceipt, Verdict, WriteReport};
+pub use write::{InsertReceipt, WriteReport};
 
 use crate::{Error, RefusalReason};
 

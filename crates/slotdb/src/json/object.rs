@@ -30,3 +30,10 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for ObjectVisitor<T> {
         T::deserialize(MapAccessDeserializer::new(map))
     }
 }
+
+/// For `deserialize_with` on a field with a default, so that `null` differs from an absent field.
+pub fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    Deserialize::deserialize(deserializer).map(Some)
+}

@@ -4,9 +4,10 @@
 //! misspelled condition would commit a write that the caller meant to guard.
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer};
+use serde::Deserialize;
 
 use super::allocation::{JsonRange, parse_ranges};
+use super::deserialize_present;
 use super::{FromObject, JsonKey, JsonMembers, JsonText, decode_base64, decode_range_token};
 use crate::model::{FieldUpdate, MutationKind, Name, RangeDeletion};
 use crate::{
@@ -220,13 +221,6 @@ pub fn parse_update_fields(
 ) -> Result<Vec<FieldUpdate>, InvalidInput> {
     let fields = set.into_iter().flat_map(|members| members.0).map(|(path, json)| (path, convert_to_bytes(json)));
     create_field_updates(fields, remove.into_iter().flatten())
-}
-
-/// For `deserialize_with` on a field with a default, so that `null` differs from an absent field.
-pub fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
-    deserializer: D,
-) -> Result<Option<T>, D::Error> {
-    Deserialize::deserialize(deserializer).map(Some)
 }
 
 fn convert_to_bytes(json: JsonText) -> Bytes {

@@ -12,6 +12,7 @@ mod session;
 mod survey;
 mod timer;
 mod watch_channel;
+mod watch_receiver;
 mod watch_state;
 
 pub(crate) use command::{Completion, Timeout};
@@ -20,7 +21,8 @@ pub(crate) use mutex::Mutex;
 pub use options::ConnectOptions;
 pub use process::ProcessIdentity;
 pub(crate) use session::{Sessions, StartedRequest};
-pub(crate) use watch_channel::{PushOptions, WatchEvent, WatchReceiver};
+pub(crate) use watch_channel::{PushOptions, WatchEvent};
+pub(crate) use watch_receiver::WatchReceiver;
 
 /// Reads the operating system's generator, because a user-space one repeats itself after a fork.
 pub(crate) fn generate_random() -> u128 {

@@ -10,9 +10,9 @@ use slotdb_lsm::{LoadError, yield_once};
 
 use super::pipeline::JobBudget;
 use crate::Snapshot;
+use crate::base_reads::MAX_CONCURRENT_READS;
 use crate::catalog::Table;
 use crate::keyspace::parse_expiry_key;
-use crate::load::base_reads::MAX_CONCURRENT_READS;
 use crate::sequencer::rows::{create_removed_value, is_indexed};
 
 /// Collects the expired rows of one chunk.

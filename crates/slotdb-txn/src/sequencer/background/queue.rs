@@ -23,7 +23,8 @@ use slotdb_lsm::{LoadError, RangeTombstone, ScanRequest, break_if, get_successor
 use super::expiry::ExpiredRows;
 use super::pipeline::{JobBudget, Pipeline};
 use crate::erasure::expired_keys::to_hashed_name;
-use crate::erasure::hashed_keys::{filter_expired_key, is_hashed_key};
+use crate::erasure::hashed_keys::filter_expired_key;
+use crate::key_hash::is_hashed_key;
 use crate::keyspace::{
     EXPIRIES, IDEMPOTENCY_KEYS, create_ordered_key, get_expiring_keyspace, get_key_time, split_ordered_key,
 };

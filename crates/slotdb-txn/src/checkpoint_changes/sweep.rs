@@ -20,7 +20,7 @@ use slotdb_lsm::{BaseReader, LoadError, ScanRequest, get_successor, scan_records
 use crate::Catalog;
 use crate::erasure::{ERASED_KEYSPACES, FIRST_DROP_KEYSPACE, erase_copies};
 use crate::keyspace::{EXPIRIES, WRITERS, decode_stored_value, encode_stored_value};
-use crate::writers::record::WriterRecord;
+use crate::writer_record::WriterRecord;
 
 /// Log time from the end of one pass over the writer records to the start of the next.
 const WRITER_PASS_INTERVAL_MS: u64 = VERDICT_RETENTION_MS / 24;

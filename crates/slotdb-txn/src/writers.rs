@@ -4,8 +4,6 @@
 //! applied, and is combined with the checkpoint's record only when a lookup needs that.
 //! A sequencer answers no intent, so its copy adds only the sequence numbers of its own entries, without verdicts.
 
-pub(crate) mod record;
-
 use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::sync::Arc;
@@ -20,7 +18,7 @@ use slotdb_lsm::LoadError;
 use super::keyspace::create_writer_key;
 use super::load::{Deferred, Loader};
 use super::{Checkpoint, Snapshot};
-use crate::writers::record::{IntentStatus, WriterRecord};
+use crate::writer_record::{IntentStatus, WriterRecord};
 
 /// A record that a checkpoint covers leaves memory after this much log time without use, or at
 /// once while there are more than [`MAX_CACHED_WRITERS`].

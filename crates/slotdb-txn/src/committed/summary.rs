@@ -10,9 +10,9 @@ use slotdb_format::ids::KeyspaceId;
 use slotdb_format::model::{InvalidInput, Query};
 use slotdb_lsm::{KeyFilter, KeyHash};
 
-use super::written_keys::{BatchWrites, iter_prefixes};
 use crate::State;
 use crate::keyspace::{CATALOG, CONFLICTS};
+use crate::state::written_keys::{BatchWrites, iter_prefixes};
 
 /// Keyspaces with the most writes are summarized as wholly written until this many keys remain.
 const MAX_FILTERED_KEYS: usize = 4096;

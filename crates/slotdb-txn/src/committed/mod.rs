@@ -3,6 +3,8 @@
 //! The layers are consecutive and reach from the checkpoint's position, or earlier, to the state's.
 //! So the newest version in any layer is current, and a key in no layer is as the checkpoint has it.
 
+pub(crate) mod summary;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -13,9 +15,9 @@ use slotdb_format::time::Timestamp;
 use slotdb_lsm::segments::{NoSegments, SegmentReader};
 use slotdb_lsm::{Layer, PageExpiry};
 
-use super::snapshot::LayerStack;
 use crate::keyspace::CONFLICTS;
 use crate::load::{Deferred, Loader, ValueNeed};
+use crate::state::snapshot::LayerStack;
 use crate::state::view::{KeyWatches, LogTimes};
 use crate::writers::WriterRecords;
 use crate::{Catalog, Checkpoint, IntentStatus, LoadRequest, LoadedRecords, SealedLayer, Snapshot, StateView};
