@@ -9,6 +9,9 @@ Three seeds reported a waiting resolve only because a client resolves every writ
 | 160001255 | A node resumed from a pause of 5.5 s. Its GETs of the floor that were in flight gave that class a median of the pause, and so a hedge delay of four pauses. The next one was a trial of a peer that could not answer, and the node opened no checkpoint | The router's hedge delay is at most 4 s | `reads_that_span_a_pause_of_the_node_do_not_prevent_repeats` |
 | 160037920 | A leader without a peer route reported that it was blocked, 1.8 s after the last fault: a class counted as silent for 4 s after its last attempt. It was replaced, and then did not replace its really blocked successor for 30 s | A class's silence ends with its last attempt | `class_that_is_no_longer_sent_stops_counting_as_silent` |
 | 160087968 | The same, and its successor had no store at all | The 30 s apply only beside a leader whose log advances, unless the node's own log had stalled | `leader_that_was_replaced_for_its_listings_replaces_a_successor_without_the_store` |
+| 171002546, after those fixes | A node was blocked in an outage of all its requests, and did not replace a blocked successor for 30 s | A block within the silence limit of such an outage starts no 30 s | `leader_that_was_replaced_in_an_outage_replaces_a_successor_without_listings` |
+
+Starting the 30 s only in a node's second blocked term was tried first. A fault of all three nodes then caused 6 epochs, above the limit of 4 in `leaders_that_can_neither_list_nor_connect...`.
 
 Taking all finished jobs beyond the limit of runs was not built: that limit is what slows writes while compaction is behind.
 

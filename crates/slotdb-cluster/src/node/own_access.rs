@@ -23,6 +23,8 @@ pub(crate) struct OwnAccess {
     trusted_at: Instant,
     /// See [`crate::follower::Follower::blocked_until`].
     blocked_until: Instant,
+    /// The latest time at which no request of this node had been answered for a commit timeout.
+    outage_at: Option<Instant>,
     /// When the node last had a peer that could send its requests.
     peer_usable_at: Instant,
     is_store_lost: bool,
@@ -111,7 +113,16 @@ impl Node {
         // A new candidate has no members yet.
         let is_new = matches!(&self.role, Role::Leader(leader) if now - leader.get_start_time() < self.timeouts.get_store_timeout());
         let is_blocked = is_class_lost && !routes.has_peer_route && !is_new;
-        if is_blocked && let Role::Leader(leader) = &self.role {
+        if routes.silence >= self.timeouts.get_commit_timeout() {
+            access.outage_at = Some(now);
+        }
+        // An outage of all requests explains the silence of a class, and any answer shows its end.
+        let is_explained =
+            access.outage_at.is_some_and(|outage_at| now - outage_at < self.timeouts.get_silence_limit());
+        if is_blocked
+            && !is_explained
+            && let Role::Leader(leader) = &self.role
+        {
             // As a follower it may not send the requests that fail, and they may fail for its successor too.
             access.blocked_until = now + MIN_TENURE;
             if leader.get_store_wait(now) >= self.timeouts.get_commit_timeout() {

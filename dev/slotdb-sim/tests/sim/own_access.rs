@@ -292,3 +292,23 @@ fn leader_that_was_replaced_for_its_listings_replaces_a_successor_without_the_st
     };
     check_seeds(0..8, run_seed, |duration| *duration < 4 * SECOND);
 }
+
+#[test]
+fn leader_that_was_replaced_in_an_outage_replaces_a_successor_without_listings() {
+    for seed in 0..4 {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 2));
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::RefuseRequests));
+        // The first outage blocks the leader, and its follower does not take over meanwhile.
+        let faults = [
+            (Target::AllNodes, NodeFault::DisconnectStore, leader_index),
+            (Target::Node(leader_index), NodeFault::DisconnectStore, 1 - leader_index),
+            (Target::Node(1 - leader_index), NodeFault::FailRequests("LIST"), leader_index),
+        ];
+        for (target, fault, expected_index) in faults {
+            simulation.inject_fault(Fault::ReconnectStore);
+            simulation.inject_fault(Fault::Node(target, fault));
+            simulation.run_for(7 * SECOND).unwrap();
+            assert!(simulation.list_nodes(NodeRole::Leader).contains(&expected_index), "seed {seed}: {fault:?}");
+        }
+    }
+}
