@@ -130,6 +130,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Watches and views](watches.md)
 - [The page cache](page-cache.md)
 - [Connection threads, and scrapers](connection-threads.md)
+- [Rate limits](rate-limits.md)
 - [The limit on separate machines](network-roofline.md)
 - [The national on-sale on separate machines](national-on-separate-machines.md)
 - [Tuning the peer](peer-slatedb.md)

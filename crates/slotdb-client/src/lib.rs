@@ -24,6 +24,7 @@ mod liveness;
 mod log_only_ids;
 mod pending;
 mod placement;
+mod rate_limiter;
 mod responses;
 mod send_queue;
 mod sequential_map;
@@ -215,6 +216,7 @@ impl Client {
     pub fn handle_connected(&mut self, now: Instant, connection_id: ConnectionId) {
         if self.is_current(connection_id) {
             self.link.handle_connected(now);
+            self.pending.handle_connected(now);
         } else {
             self.handle_learned_connected(now, connection_id);
             self.handle_secondary_connected(now, connection_id);
@@ -259,14 +261,21 @@ impl Client {
             }
         }
         while let Some((_, request_id)) = self.pending.find_credit_deadline().filter(|(time, _)| *time <= now) {
-            self.fail_request(request_id, RefusalReason::LimitReached(WriteLimit::Credit).into());
+            let is_read =
+                self.pending.get_mut(request_id).is_some_and(|request| matches!(request.body, Body::Read { .. }));
+            let reason =
+                if is_read { RefusalReason::Overloaded } else { RefusalReason::LimitReached(WriteLimit::Credit) };
+            self.fail_request(request_id, reason.into());
         }
+        self.pending.send_queue.handle_timeout(now);
         self.complete_fold_waiters();
         self.release_held_writes();
         for request_id in self.unfolded.take_released_reads() {
             self.pending.set_phase(request_id, Phase::Queued);
         }
         self.pending.requeue_delayed(now);
+        let expects_delays = self.pending.send_queue.expects_delays();
+        self.link.get_liveness().into_iter().for_each(|liveness| liveness.expects_delays = expects_delays);
         if let Some(connection_id) = self.link.get_connection_id()
             && let Some(reason) = self.link.check_timeouts(now, self.pending.is_response_expected())
         {
@@ -316,10 +325,10 @@ impl Client {
         if let Some(message) = self.link.poll_control_message().or_else(|| self.watches.poll_close(connection_id)) {
             return Some((connection_id, message));
         }
-        let request_id = self.pending.send_queue.find_sendable(self.limits.max_in_flight_requests);
+        let request_id = self.pending.send_queue.find_sendable(now, self.limits.max_in_flight_requests);
         let request_id =
             self.coalescer.admit_request(now, request_id, self.pending.send_queue.get_in_flight_count())?;
-        self.pending.set_phase(request_id, Phase::InFlight);
+        self.pending.mark_sent(now, request_id);
         let (message, size_bytes) = self.create_message(now, request_id);
         let expected_latency = self.pending.send_queue.get_expected_latency().unwrap_or_default();
         self.link.get_liveness()?.handle_sent(now, size_bytes, expected_latency);

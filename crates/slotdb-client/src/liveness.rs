@@ -25,6 +25,8 @@ const UPLOAD_BYTES_PER_MICROSECOND: usize = 10;
 const MAX_UPLOAD_ALLOWANCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Liveness {
+    /// The ping timeout is then at least the longest silence before a ping.
+    pub expects_delays: bool,
     ping_state: PingState,
     is_ping_queued: bool,
     /// When the oldest unanswered ping was queued.
@@ -51,6 +53,7 @@ impl Liveness {
     pub fn new(handshake_duration: Duration) -> Self {
         let (ping_state, upload_end) = (PingState::Idle, Instant::default());
         Self {
+            expects_delays: false,
             ping_state,
             is_ping_queued: false,
             ping_time: None,
@@ -113,6 +116,7 @@ impl Liveness {
     /// Returns `false` once a ping is unanswered for `ping_timeout` or twice the delay of recent pings, plus two round trips.
     /// A transfer raises `ping_timeout` to the time that another connection would need to repeat it.
     pub fn check_responsive(&mut self, now: Instant, ping_timeout: Duration) -> bool {
+        let ping_timeout = if self.expects_delays { ping_timeout.max(get_max_ping_delay()) } else { ping_timeout };
         let transfer_duration = self.transfer_times.map_or(Duration::ZERO, |(first, latest)| latest - first);
         let ping_timeout = transfer_duration.clamp(ping_timeout, MAX_PING_TIMEOUT);
         match self.ping_state {

@@ -14,7 +14,7 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::WriteCharge;
 
 use super::SequentialMap;
-use super::send_queue::SendQueue;
+use super::send_queue::{RequestClass, SendQueue};
 
 /// A request's timeout restarts until more of its attempts than this have ended after a part of a message. It would
 /// otherwise never end on a link that fails during each download.
@@ -104,10 +104,14 @@ impl PendingRequest {
         self.deadline.unwrap_or(Instant::NEVER)
     }
 
-    /// `None` for a request that needs no credit.
-    fn get_charge(&self) -> Option<WriteCharge> {
-        let Body::Write(write) = &self.body else { return None };
-        (!self.is_abort()).then(|| WriteCharge::new(self.size_bytes, write.is_urgent))
+    fn get_class(&self) -> RequestClass {
+        match &self.body {
+            Body::Write(write) if !self.is_abort() => {
+                RequestClass::Write(WriteCharge::new(self.size_bytes, write.is_urgent))
+            }
+            Body::Read { request, .. } if !request.query.is_part_of_watch() => RequestClass::Read,
+            _ => RequestClass::Exempt,
+        }
     }
 
     /// The catch-up timeout doubles each time that all `node_count` nodes have refused, so a node
@@ -177,7 +181,7 @@ impl PendingRequests {
             self.deadlines.insert((deadline, request_id));
         }
         self.total_bytes += request.size_bytes;
-        self.enter_phase(request_id, request.phase, request.is_stored(), request.get_charge());
+        self.enter_phase(request_id, request.phase, request.is_stored(), request.get_class());
         self.requests.push(request_id.0, request);
     }
 
@@ -192,7 +196,7 @@ impl PendingRequests {
             self.deadlines.remove(&(deadline, request_id));
         }
         self.total_bytes -= request.size_bytes;
-        self.leave_phase(request_id, request.phase, request.is_stored(), request.get_charge());
+        self.leave_phase(request_id, request.phase, request.is_stored(), request.get_class());
         Some(request)
     }
 
@@ -220,9 +224,17 @@ impl PendingRequests {
     pub fn set_phase(&mut self, request_id: RequestId, phase: Phase) {
         let Some(request) = self.requests.get_mut(request_id.0) else { return };
         let (old_phase, is_stored) = (std::mem::replace(&mut request.phase, phase), request.is_stored());
-        let charge = request.get_charge();
-        self.leave_phase(request_id, old_phase, is_stored, charge);
-        self.enter_phase(request_id, phase, is_stored, charge);
+        let class = request.get_class();
+        self.leave_phase(request_id, old_phase, is_stored, class);
+        self.enter_phase(request_id, phase, is_stored, class);
+    }
+
+    pub fn mark_sent(&mut self, now: Instant, request_id: RequestId) {
+        self.set_phase(request_id, Phase::InFlight);
+        self.requests
+            .get(request_id.0)
+            .into_iter()
+            .for_each(|request| self.send_queue.record_sent(now, request.get_class()));
     }
 
     /// Restarts the timeout of a request at `download_time`, if it allows that and is not waiting for a fold. Returns
@@ -257,9 +269,9 @@ impl PendingRequests {
         let Some(request) = self.requests.get_mut(request_id.0) else { return };
         let (Some(deadline), phase) = (request.deadline.take(), request.phase) else { return };
         self.deadlines.remove(&(deadline, request_id));
-        let charge = request.get_charge();
-        self.leave_phase(request_id, phase, false, charge);
-        self.enter_phase(request_id, phase, true, charge);
+        let class = request.get_class();
+        self.leave_phase(request_id, phase, false, class);
+        self.enter_phase(request_id, phase, true, class);
     }
 
     /// Queues every request that was in flight on a connection that has ended.
@@ -269,6 +281,11 @@ impl PendingRequests {
             self.mark_ambiguous(request_id);
             self.set_phase(request_id, Phase::Queued);
         }
+    }
+
+    pub fn handle_connected(&mut self, now: Instant) {
+        let oldest_start = self.requests.iter().next().map_or(now, |(_, request)| request.start);
+        self.send_queue.start_bulk_window(now - oldest_start);
     }
 
     pub fn mark_ambiguous(&mut self, request_id: RequestId) {
@@ -311,7 +328,8 @@ impl PendingRequests {
         self.deadlines.first().filter(|(deadline, _)| *deadline <= now).map(|(_, request_id)| *request_id)
     }
 
-    /// The next write to refuse for lack of credit, and when. The second half of its timeout is left for the verdict:
+    /// The next request to refuse for lack of credit or for its rate limit, and when.
+    /// The second half of its timeout is left for the verdict:
     /// under overload, every write would otherwise be sent just before its deadline and end with an unknown outcome.
     /// A write that may have been applied stays, since only another attempt can decide it.
     pub fn find_credit_deadline(&self) -> Option<(Instant, RequestId)> {
@@ -319,12 +337,15 @@ impl PendingRequests {
             let request = self.requests.get(request_id.0).filter(|request| request.get_ambiguous_id().is_none())?;
             Some((request.start + (request.deadline? - request.start) / 2, request_id))
         };
-        self.send_queue.iter_blocked_writes().filter_map(find_deadline).min()
+        self.send_queue.iter_blocked_requests().filter_map(find_deadline).min()
     }
 
     pub fn get_deadline(&self) -> Instant {
         let timers = self.deadlines.first().into_iter().chain(self.delayed.first()).copied();
-        timers.chain(self.find_credit_deadline()).map(|(time, _)| time).min().unwrap_or(Instant::NEVER)
+        timers
+            .chain(self.find_credit_deadline())
+            .map(|(time, _)| time)
+            .fold(self.send_queue.get_deadline(), Instant::min)
     }
 
     /// Requests whose caller is waiting.
@@ -344,18 +365,18 @@ impl PendingRequests {
         self.send_queue.has_in_flight()
     }
 
-    fn enter_phase(&mut self, request_id: RequestId, phase: Phase, is_stored: bool, charge: Option<WriteCharge>) {
+    fn enter_phase(&mut self, request_id: RequestId, phase: Phase, is_stored: bool, class: RequestClass) {
         match phase {
-            Phase::Queued => self.send_queue.add_queued(request_id, charge),
-            Phase::InFlight => self.send_queue.add_in_flight(is_stored, charge),
+            Phase::Queued => self.send_queue.add_queued(request_id, class),
+            Phase::InFlight => self.send_queue.add_in_flight(is_stored, class),
             Phase::Delayed(retry_time) => _ = self.delayed.insert((retry_time, request_id)),
         }
     }
 
-    fn leave_phase(&mut self, request_id: RequestId, phase: Phase, is_stored: bool, charge: Option<WriteCharge>) {
+    fn leave_phase(&mut self, request_id: RequestId, phase: Phase, is_stored: bool, class: RequestClass) {
         match phase {
-            Phase::Queued => self.send_queue.remove_queued(request_id, charge),
-            Phase::InFlight => self.send_queue.remove_in_flight(is_stored, charge),
+            Phase::Queued => self.send_queue.remove_queued(request_id, class),
+            Phase::InFlight => self.send_queue.remove_in_flight(is_stored, class),
             Phase::Delayed(retry_time) => _ = self.delayed.remove(&(retry_time, request_id)),
         }
     }

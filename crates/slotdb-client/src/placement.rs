@@ -128,6 +128,7 @@ impl Client {
                     ClientResponse::Advice(_)
                     | ClientResponse::CreditLimit(_)
                     | ClientResponse::CreditLimits(_)
+                    | ClientResponse::RateLimits(_)
                     | ClientResponse::Nodes(_) => {}
                     _ => {
                         liveness.end_transfer();
@@ -196,6 +197,7 @@ impl Client {
         self.relocation.remaining_probe_count = 0;
         // The new node sends a limit only if the initial one does not do. The draining writes still count.
         self.pending.send_queue.credit_limits = self.pending.send_queue.credit_limits.join(CreditLimits::INITIAL);
+        self.pending.send_queue.inherit_rate_limits();
         if self.relocation.is_leaving {
             self.close_secondary();
         }

@@ -35,6 +35,7 @@ impl Client {
                 | ClientResponse::Advice(_)
                 | ClientResponse::CreditLimit(_)
                 | ClientResponse::CreditLimits(_)
+                | ClientResponse::RateLimits(_)
                 | ClientResponse::Nodes(_)
         );
         match response {
@@ -83,6 +84,7 @@ impl Client {
                     CreditLimits::from_single(limit.try_into().unwrap_or(usize::MAX))
             }
             ClientResponse::CreditLimits(limits) => self.pending.send_queue.credit_limits = limits,
+            ClientResponse::RateLimits(limits) => self.pending.send_queue.set_rate_limits(now, limits),
             ClientResponse::Pong => {
                 if let Some(liveness) = self.link.get_liveness() {
                     let silence = liveness.handle_pong(now);
@@ -306,6 +308,7 @@ impl Client {
 
     fn complete_request(&mut self, request_id: RequestId, reply: Reply) {
         self.link.handle_served();
+        self.pending.send_queue.record_answer();
         self.outputs.push_back(ClientOutput::Complete { request_id, result: Ok(reply) });
     }
 

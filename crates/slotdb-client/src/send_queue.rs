@@ -1,16 +1,41 @@
-//! The requests that wait to be sent, and the credit that writes need for it.
+//! The requests that wait to be sent, the credit that writes need for it, and the rate limits of reads and bulk writes.
 //!
 //! Each flow of writes has its own queue and its own credit, so neither a read nor an urgent or small write waits behind
-//! large ones. Among the requests that may be sent, bulk writes are last, and otherwise the oldest is first. In each
-//! method, `charge` is `None` for a request that needs no credit. See `journal/credits.md`.
+//! large ones. Among the requests that may be sent, bulk writes are last, and otherwise the oldest is first. See
+//! `journal/credits.md` and `journal/rate-limits.md`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use slotdb_format::ids::RequestId;
-use slotdb_format::wire::{CreditLimits, WriteCharge};
+use slotdb_format::time::Instant;
+use slotdb_format::wire::{CreditLimits, RateLimits, WriteCharge};
 
 use super::liveness::get_max_ping_delay;
+use super::rate_limiter::RateLimiter;
+
+/// Each answer shortens the intervals that an earlier connection has set by this fraction.
+const INHERITED_INTERVAL_DIVISOR: u32 = 8;
+
+/// After a lost connection, this many reads may be in flight, and one more for each answer. So may the bulk writes of a
+/// client that has waited for a second. The next node can then set its rate limits before the
+/// backlogs of thousands of clients have reached it. A request that waits for a window keeps its whole timeout.
+const INITIAL_WINDOW: usize = 4;
+
+/// What a request may have to wait for.
+#[derive(Clone, Copy)]
+pub(super) enum RequestClass {
+    Write(WriteCharge),
+    Read,
+    /// Neither credit nor a rate limit applies.
+    Exempt,
+}
+
+impl RequestClass {
+    fn get_charge(self) -> Option<WriteCharge> {
+        if let Self::Write(charge) = self { Some(charge) } else { None }
+    }
+}
 
 #[derive(Default)]
 struct FlowQueue {
@@ -18,14 +43,45 @@ struct FlowQueue {
     in_flight_cost: usize,
     /// The open connection could not take the first of `queued`, and the queue has not been empty since.
     is_blocked: bool,
+    rate_limiter: RateLimiter,
+}
+
+impl FlowQueue {
+    /// The first request, unless the queue must wait. If only for its rate limit, `delay_end` falls to the end of that.
+    fn find_sendable(&mut self, now: Instant, has_capacity: bool, delay_end: &mut Instant) -> Option<RequestId> {
+        let request_id = *self.queued.first()?;
+        match self.rate_limiter.find_delay_end(now) {
+            _ if !has_capacity => {}
+            Some(time) => *delay_end = time.min(*delay_end),
+            None => return Some(request_id),
+        }
+        self.is_blocked = true;
+        None
+    }
+
+    fn remove_request(&mut self, request_id: RequestId) -> bool {
+        let was_queued = self.queued.remove(&request_id);
+        self.is_blocked &= !self.queued.is_empty();
+        was_queued
+    }
 }
 
 pub(super) struct SendQueue {
     flows: [FlowQueue; WriteCharge::FLOW_COUNT],
     /// Of all flows, so that a client with nothing to send need not visit them.
     queued_write_count: usize,
-    without_cost: BTreeSet<RequestId>,
+    reads: FlowQueue,
+    exempt: BTreeSet<RequestId>,
     pub credit_limits: CreditLimits,
+    rate_limits: RateLimits,
+    /// `rate_limits` is from an earlier connection. Without it, the next node would get the whole backlog at once.
+    are_rate_limits_inherited: bool,
+    /// See [`INITIAL_WINDOW`].
+    read_window: usize,
+    bulk_window: usize,
+    read_in_flight_count: usize,
+    /// When a rate limit next lets a request through.
+    delay_end: Instant,
     in_flight_count: usize,
     /// The parts of `in_flight_count` that need no credit, and that are bulk writes.
     without_cost_in_flight_count: usize,
@@ -37,12 +93,19 @@ pub(super) struct SendQueue {
 
 impl Default for SendQueue {
     fn default() -> Self {
-        let (flows, without_cost) = Default::default();
+        let (flows, reads, exempt, rate_limits) = Default::default();
         Self {
             flows,
             queued_write_count: 0,
-            without_cost,
+            reads,
+            exempt,
             credit_limits: CreditLimits::INITIAL,
+            rate_limits,
+            are_rate_limits_inherited: false,
+            read_window: usize::MAX,
+            bulk_window: usize::MAX,
+            read_in_flight_count: 0,
+            delay_end: Instant::NEVER,
             in_flight_count: 0,
             without_cost_in_flight_count: 0,
             bulk_in_flight_count: 0,
@@ -61,24 +124,92 @@ impl SendQueue {
     /// For the next connection.
     pub fn reset_credit(&mut self) {
         self.credit_limits = CreditLimits::INITIAL;
-        self.flows.iter_mut().for_each(|flow| flow.is_blocked = false);
+        self.flows.iter_mut().chain([&mut self.reads]).for_each(|flow| flow.is_blocked = false);
+        self.read_window = INITIAL_WINDOW;
+        self.inherit_rate_limits();
+    }
+
+    /// For a connection that has opened. `backlog_age` is that of the oldest request.
+    pub fn start_bulk_window(&mut self, backlog_age: Duration) {
+        self.bulk_window = if backlog_age > RateLimits::MAX_INTERVAL / 2 { INITIAL_WINDOW } else { usize::MAX };
+    }
+
+    /// Whether the cluster is or has just been overloaded. Pings and moves to other nodes would then add to its work.
+    pub fn expects_delays(&self) -> bool {
+        self.rate_limits != RateLimits::default()
+    }
+
+    /// The current connection has been replaced.
+    pub fn inherit_rate_limits(&mut self) {
+        self.are_rate_limits_inherited = self.rate_limits != RateLimits::default();
+    }
+
+    pub fn set_rate_limits(&mut self, now: Instant, limits: RateLimits) {
+        let previous = std::mem::replace(&mut self.rate_limits, limits);
+        self.are_rate_limits_inherited = false;
+        self.reads.rate_limiter.change_interval(now, previous.read_interval, limits.read_interval);
+        for flow in &mut self.flows {
+            flow.rate_limiter.change_interval(now, previous.bulk_interval, limits.bulk_interval);
+        }
+    }
+
+    /// A node sends no rate limits while it needs none, so the inherited ones end gradually.
+    pub fn record_answer(&mut self) {
+        (self.read_window, self.bulk_window) = (self.read_window.saturating_add(1), self.bulk_window.saturating_add(1));
+        if self.are_rate_limits_inherited {
+            let RateLimits { read_interval, bulk_interval } = &mut self.rate_limits;
+            for interval in [read_interval, bulk_interval] {
+                *interval = *interval / INHERITED_INTERVAL_DIVISOR * (INHERITED_INTERVAL_DIVISOR - 1);
+            }
+            self.inherit_rate_limits();
+        }
+    }
+
+    /// Call it after the request has left its queue.
+    pub fn record_sent(&mut self, now: Instant, class: RequestClass) {
+        let (interval, flow) = match class {
+            RequestClass::Read => (self.rate_limits.read_interval, &mut self.reads),
+            RequestClass::Write(charge) if !charge.is_urgent && !self.rate_limits.bulk_interval.is_zero() => {
+                let duration = self.rate_limits.bulk_interval.saturating_mul(charge.get_cost() as u32);
+                (duration / RateLimits::BULK_UNIT_COST, self.get_flow(charge))
+            }
+            _ => return,
+        };
+        flow.rate_limiter.record_sent(now, interval, !flow.queued.is_empty());
+    }
+
+    /// Keeps the deadline from staying in the past while the socket is full.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self.delay_end <= now {
+            self.delay_end = Instant::NEVER;
+        }
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        self.delay_end
     }
 
     /// The next request that may be sent. `max_in_flight_requests` applies to writes and to the other requests
     /// separately, and stored inserts do not count toward it.
-    pub fn find_sendable(&mut self, max_in_flight_requests: usize) -> Option<RequestId> {
+    pub fn find_sendable(&mut self, now: Instant, max_in_flight_requests: usize) -> Option<RequestId> {
         let has_capacity = self.in_flight_count - self.without_cost_in_flight_count < max_in_flight_requests;
         let has_bulk_capacity = self.bulk_in_flight_count < get_bulk_share(max_in_flight_requests);
-        let first = self.without_cost.first().filter(|_| self.without_cost_in_flight_count < max_in_flight_requests);
-        let mut next = first.map(|request_id| (false, *request_id));
+        self.delay_end = Instant::NEVER;
+        let mut next = None;
+        if self.without_cost_in_flight_count < max_in_flight_requests {
+            let is_window_open = self.read_in_flight_count < self.read_window;
+            let read = is_window_open.then(|| self.reads.find_sendable(now, true, &mut self.delay_end)).flatten();
+            next = self.exempt.first().copied().into_iter().chain(read).min().map(|request_id| (false, request_id));
+        }
         for (index, flow) in self.flows.iter_mut().enumerate().take_while(|_| self.queued_write_count > 0) {
-            let Some(&request_id) = flow.queued.first() else { continue };
             let is_bulk = !WriteCharge::is_urgent_flow(index);
+            if is_bulk && self.bulk_in_flight_count >= self.bulk_window {
+                continue;
+            }
             let has_credit = flow.in_flight_cost < self.credit_limits.get_flow_limit(index);
-            if has_credit && has_capacity && (has_bulk_capacity || !is_bulk) {
+            let has_capacity = has_credit && has_capacity && (has_bulk_capacity || !is_bulk);
+            if let Some(request_id) = flow.find_sendable(now, has_capacity, &mut self.delay_end) {
                 next = next.into_iter().chain([(is_bulk, request_id)]).min();
-            } else {
-                flow.is_blocked = true;
             }
         }
         next.map(|(_, request_id)| request_id)
@@ -88,9 +219,9 @@ impl SendQueue {
         self.flows.iter_mut().for_each(|flow| flow.is_blocked = !flow.queued.is_empty());
     }
 
-    /// The first write of each flow that lacks credit.
-    pub fn iter_blocked_writes(&self) -> impl Iterator<Item = RequestId> {
-        let flows = self.flows.iter().take_while(|_| self.queued_write_count > 0);
+    /// The first request of each queue that waits for credit or for its rate limit.
+    pub fn iter_blocked_requests(&self) -> impl Iterator<Item = RequestId> {
+        let flows = self.flows.iter().take_while(|_| self.queued_write_count > 0).chain([&self.reads]);
         flows.filter(|flow| flow.is_blocked).filter_map(|flow| flow.queued.first().copied())
     }
 
@@ -105,7 +236,8 @@ impl SendQueue {
     /// How long a healthy node may well take to answer any request in flight. `None` if there is none.
     pub fn get_expected_latency(&self) -> Option<Duration> {
         let is_only_bulk = self.in_flight_count + self.stored_in_flight_count == self.bulk_in_flight_count;
-        self.has_in_flight().then_some(if is_only_bulk { self.bulk_latency } else { Duration::ZERO })
+        let usual_latency = if is_only_bulk { self.bulk_latency } else { Duration::ZERO };
+        self.has_in_flight().then(|| if self.expects_delays() { get_max_ping_delay() } else { usual_latency })
     }
 
     /// One outlier does not delay a ping.
@@ -113,32 +245,39 @@ impl SendQueue {
         self.bulk_latency = (self.bulk_latency * 7 + latency.min(get_max_ping_delay())) / 8;
     }
 
-    pub fn add_queued(&mut self, request_id: RequestId, charge: Option<WriteCharge>) {
-        match charge {
-            Some(charge) => self.queued_write_count += usize::from(self.get_flow(charge).queued.insert(request_id)),
-            None => _ = self.without_cost.insert(request_id),
+    pub fn add_queued(&mut self, request_id: RequestId, class: RequestClass) {
+        match class {
+            RequestClass::Write(charge) => {
+                self.queued_write_count += usize::from(self.get_flow(charge).queued.insert(request_id))
+            }
+            RequestClass::Read => _ = self.reads.queued.insert(request_id),
+            RequestClass::Exempt => _ = self.exempt.insert(request_id),
         }
     }
 
-    pub fn remove_queued(&mut self, request_id: RequestId, charge: Option<WriteCharge>) {
-        let Some(charge) = charge else {
-            self.without_cost.remove(&request_id);
-            return;
-        };
-        let flow = &mut self.flows[charge.get_flow_index()];
-        self.queued_write_count -= usize::from(flow.queued.remove(&request_id));
-        flow.is_blocked &= !flow.queued.is_empty();
+    pub fn remove_queued(&mut self, request_id: RequestId, class: RequestClass) {
+        match class {
+            RequestClass::Write(charge) => {
+                self.queued_write_count -= usize::from(self.get_flow(charge).remove_request(request_id))
+            }
+            RequestClass::Read => _ = self.reads.remove_request(request_id),
+            RequestClass::Exempt => _ = self.exempt.remove(&request_id),
+        }
     }
 
-    pub fn add_in_flight(&mut self, is_stored: bool, charge: Option<WriteCharge>) {
+    pub fn add_in_flight(&mut self, is_stored: bool, class: RequestClass) {
+        let charge = class.get_charge();
         *if is_stored { &mut self.stored_in_flight_count } else { &mut self.in_flight_count } += 1;
+        self.read_in_flight_count += usize::from(matches!(class, RequestClass::Read));
         self.without_cost_in_flight_count += usize::from(charge.is_none());
         self.bulk_in_flight_count += usize::from(!is_stored && charge.is_some_and(|charge| !charge.is_urgent));
         charge.into_iter().for_each(|charge| self.get_flow(charge).in_flight_cost += charge.get_cost());
     }
 
-    pub fn remove_in_flight(&mut self, is_stored: bool, charge: Option<WriteCharge>) {
+    pub fn remove_in_flight(&mut self, is_stored: bool, class: RequestClass) {
+        let charge = class.get_charge();
         *if is_stored { &mut self.stored_in_flight_count } else { &mut self.in_flight_count } -= 1;
+        self.read_in_flight_count -= usize::from(matches!(class, RequestClass::Read));
         self.without_cost_in_flight_count -= usize::from(charge.is_none());
         self.bulk_in_flight_count -= usize::from(!is_stored && charge.is_some_and(|charge| !charge.is_urgent));
         charge.into_iter().for_each(|charge| self.get_flow(charge).in_flight_cost -= charge.get_cost());

@@ -160,7 +160,7 @@ async fn execute_job(context: Arc<Context>, queue: Arc<ReadQueue>, mut job: Read
         denied_bytes = (!queues.try_reserve_bytes(&mut permits, total_bytes)).then_some(total_bytes);
         denied_bytes.is_none()
     };
-    match (queues.node.run_in_turns(is_light, job.execute_bounded(&mut reserve_bytes)).await, denied_bytes) {
+    match (queues.run_in_turns(is_light, job.execute_bounded(&mut reserve_bytes)).await, denied_bytes) {
         (ReadOutcome::Respond { response, .. }, _) => Some((response, Some(permits.connection))),
         (ReadOutcome::Retry(retry), Some(needed_bytes)) => {
             drop(permits);

@@ -6,6 +6,7 @@ mod downloads;
 mod failover;
 mod outcomes;
 mod placement;
+mod rate_limits;
 mod unfolded;
 
 use std::collections::BTreeMap;

@@ -86,6 +86,7 @@ pub(crate) fn reveals_state(output: &Output) -> bool {
             | ClientResponse::Advice(_)
             | ClientResponse::CreditLimit(_)
             | ClientResponse::CreditLimits(_)
+            | ClientResponse::RateLimits(_)
             | ClientResponse::Statistics { .. }
             | ClientResponse::Nodes(_)
             | ClientResponse::Control { .. } => false,

@@ -155,6 +155,10 @@ impl Query {
         }
     }
 
+    pub fn is_part_of_watch(&self) -> bool {
+        matches!(self, Self::Changes { .. } | Self::Watch(_) | Self::WatchProgress)
+    }
+
     /// Moves a watch past the entries up to `position`, none of which has a change that it has yet to return.
     pub fn advance_watch(&mut self, position: Position) {
         match self {

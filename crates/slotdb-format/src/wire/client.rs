@@ -183,6 +183,8 @@ pub enum ClientResponse {
         request_id: RequestId,
         result: Result<super::ControlStatus, RequestError>,
     },
+    /// Replaces the connection's rate limits.
+    RateLimits(super::RateLimits),
 }
 
 impl ClientResponse {

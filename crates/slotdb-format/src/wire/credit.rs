@@ -6,6 +6,8 @@
 //! its write's cost, so a node sends a message only when the limit changes. A write may be sent while the unanswered
 //! cost is below the limit, whatever its own cost is.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::ClientResponse;
@@ -108,6 +110,21 @@ impl CreditLimits {
             false => ClientResponse::CreditLimits(self),
         }
     }
+}
+
+/// How often a connection may send the requests that can wait. Zero is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RateLimits {
+    /// The mean time between two reads that are not part of a watch.
+    pub read_interval: Duration,
+    /// The time that each flow of bulk writes takes for each [`Self::BULK_UNIT_COST`].
+    pub bulk_interval: Duration,
+}
+
+impl RateLimits {
+    pub const BULK_UNIT_COST: u32 = 1 << 10;
+    /// No request delays the next by more, so a client soon learns of a higher rate.
+    pub const MAX_INTERVAL: Duration = Duration::from_secs(2);
 }
 
 /// A limit for which a write is refused.

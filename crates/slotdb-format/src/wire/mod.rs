@@ -5,6 +5,7 @@
 
 mod cause;
 mod client;
+mod compression;
 mod control;
 mod credit;
 mod mirror;
@@ -24,10 +25,11 @@ pub use client::{
     Advice, ClientRequest, ClientResponse, NodeRole, NodeStatus, Placement, Refusal, RequestError, RequestFrame,
     ZonalBucketStatus, ZonalNodeStatus, decode_request_frame,
 };
+pub use compression::{compress_response, decompress_response};
 pub use control::{ControlStatus, NodeControl};
 pub use credit::{
-    CreditLimits, FlowStatus, INITIAL_CREDIT_LIMIT, MAX_CREDIT_LIMIT, SizeClass, WRITE_OVERHEAD_COST, WriteCharge,
-    WriteLimit, get_write_cost,
+    CreditLimits, FlowStatus, INITIAL_CREDIT_LIMIT, MAX_CREDIT_LIMIT, RateLimits, SizeClass, WRITE_OVERHEAD_COST,
+    WriteCharge, WriteLimit, get_write_cost,
 };
 pub use mirror::{MIRROR_SLOT_INTERVAL, MirrorProgress};
 pub use page::EncodedPage;

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::page_rows::decode_rows;
-use super::{ClientResponse, RequestError, UndecodedPage};
+use super::{ClientResponse, RequestError, UndecodedPage, decompress_response};
 use crate::block::RecordRef;
 use crate::codec::{BorrowedBytes, DecodeError, append_value, decode_value, encode_value, take_value};
 use crate::ids::{Position, RequestId};
@@ -47,6 +47,7 @@ pub(super) struct PageHeader {
 
 /// Decodes the body of a frame from a node.
 pub fn decode_client_response(bytes: &[u8]) -> Result<ClientResponse, DecodeError> {
+    let bytes = &*decompress_response(bytes)?;
     match UndecodedPage::from_response(bytes, |_| true) {
         Some((request_id, page)) => Ok(ClientResponse::Read { request_id, result: Ok(page.decode()?) }),
         None => decode_value(bytes),

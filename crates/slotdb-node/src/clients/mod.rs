@@ -20,6 +20,7 @@ pub use self::latency::LATENCY_BUCKETS_SECONDS;
 use self::latency::create_write_histogram;
 pub use self::output::{ClientOutput, ReadAdmission, ReadKind};
 use crate::budget::BufferBudget;
+use crate::rate_limits::RateControl;
 use crate::statistics::ResponseMeter;
 
 const BUFFER_BUDGET_BYTES: usize = 512 << 20;
@@ -36,6 +37,7 @@ pub struct ClientRegistry {
     pub runtimes: Vec<Handle>,
     /// One permit for each of `runtimes`, which its frequent readers take in turns.
     pub read_turns: Box<[Arc<Semaphore>]>,
+    pub rate_control: Arc<RateControl>,
     client_count: AtomicU64,
     /// Incomplete input frames and unsent output.
     pub buffer_budget: Arc<BufferBudget>,
@@ -54,6 +56,7 @@ impl ClientRegistry {
             shards: runtimes.iter().map(|_| Mutex::default()).collect(),
             read_turns: runtimes.iter().map(|_| Arc::new(Semaphore::new(1))).collect(),
             runtimes,
+            rate_control: Arc::default(),
             client_count: AtomicU64::new(0),
             buffer_budget: BufferBudget::new(BUFFER_BUDGET_BYTES),
             refusal_count: Arc::default(),

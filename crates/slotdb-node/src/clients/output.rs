@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{self, Poll, Waker};
+use std::time::Instant;
 
 use slotdb_cluster::PageKind;
 use slotdb_format::codec::get_encoded_size;
@@ -14,12 +15,13 @@ use slotdb_format::ids::RequestId;
 use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::model::InvalidInput;
 use slotdb_format::wire::v3::NodeAdapter;
-use slotdb_format::wire::{ClientResponse, EncodedResponse, Refusal, RequestError};
+use slotdb_format::wire::{ClientResponse, EncodedResponse, Refusal, RequestError, compress_response};
 use slotdb_net::FrameWriter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{ClientRegistry, FilterResult, ResponseFilter};
 use crate::budget::{Reservation, get_metered_bytes};
+use crate::rate_limits::ConnectionRates;
 use crate::read_executor::ReadQueue;
 use crate::statistics::ResponseMeter;
 
@@ -44,6 +46,8 @@ const WATCH_FRAME_COPIES: usize = 4;
 
 pub struct ClientOutput {
     pub adapter: Option<Arc<NodeAdapter>>,
+    pub compresses_results: bool,
+    pub rates: ConnectionRates,
     writer: FrameWriter,
     waker: Waker,
     meter: ResponseMeter,
@@ -87,6 +91,8 @@ impl ClientOutput {
     ) -> Self {
         Self {
             adapter: None,
+            compresses_results: false,
+            rates: ConnectionRates::new(registry.rate_control.clone()),
             writer,
             waker,
             meter,
@@ -137,6 +143,9 @@ impl ClientOutput {
         if self.read_sizes.contains_key(&request_id) {
             return ReadAdmission::Duplicate;
         }
+        if kind == ReadKind::Other {
+            self.rates.record_read(Instant::now(), self.read_queue.account.take_cpu_time());
+        }
         let (size_bytes, limit_bytes) = match kind {
             ReadKind::Other => (frame_bytes + READ_OVERHEAD_BYTES, CONNECTION_READ_BYTES),
             ReadKind::Watch | ReadKind::WatchProgress => {
@@ -172,7 +181,10 @@ impl ClientOutput {
         self.release_read(request_id);
         self.is_dirty = true;
         self.meter.record_read_response(response);
-        let converted = self.adapter.as_ref().and_then(|adapter| adapter.convert_read_response(&response.bytes));
+        let converted = match &self.adapter {
+            Some(adapter) => adapter.convert_read_response(&response.bytes),
+            None => self.compresses_results.then(|| compress_response(&response.bytes)).flatten(),
+        };
         self.writer.queue_frame_body(converted.as_ref().unwrap_or(&response.bytes));
         if self.is_backlogged() {
             self.backlogged_permits.extend(permit);
@@ -292,6 +304,13 @@ impl ClientOutput {
 
     /// Writes what the socket accepts now. The connection's task is woken when it accepts more.
     pub fn flush(&mut self) {
+        // They need no packet of their own. A client of the previous protocol version knows none.
+        if self.is_dirty
+            && self.adapter.is_none()
+            && let Some(limits) = self.rates.poll_limits()
+        {
+            self.queue_unfiltered_response(&ClientResponse::RateLimits(limits));
+        }
         self.is_dirty = false;
         if self.is_failed {
             return;

@@ -17,7 +17,8 @@ use slotdb_format::ids::ConnectionId;
 use slotdb_format::model::{Consistency, InvalidInput, Query, ReadRequest};
 use slotdb_format::wire::v3::NodeAdapter;
 use slotdb_format::wire::{
-    ClientRequest, ClientResponse, Refusal, RequestError, RequestFrame, decode_request_frame, validate_application_name,
+    ClientRequest, ClientResponse, Refusal, RequestError, RequestFrame, decode_request_frame, get_write_cost,
+    validate_application_name,
 };
 use slotdb_net::{Connection, FrameReader, NetError};
 use tokio::sync::Semaphore;
@@ -88,6 +89,8 @@ pub async fn serve_client(
     let tokens = [revocation.child_token(), context.client_cancellation.child_token()];
     let mut interruption = RareEvents::new(wait_for_interruption(tokens.clone()), waker.clone());
     let task_waker = waker.clone();
+    // Without TLS the node listens only on loopback, where a byte costs less than its compression.
+    let is_remote = read_turns.is_some() && context.options.security.is_some();
     let mut client_connection = ClientConnection {
         context,
         connection_id,
@@ -117,6 +120,7 @@ pub async fn serve_client(
         sent_bytes_when_blocked: None,
     };
     client_connection.output.lock().adapter = adapter;
+    client_connection.output.lock().compresses_results = is_remote;
     let session = poll_fn(|task| {
         while let Poll::Ready(result) = interruption.poll_if_woken() {
             result?;
@@ -273,6 +277,9 @@ impl ClientConnection<'_> {
         }
         if !valid.is_empty() {
             let size_bytes = valid.iter().map(|submission| submission.get_byte_count()).sum();
+            let bulk_writes = valid.iter().filter(|submission| !submission.is_urgent);
+            let bulk_cost = bulk_writes.map(|submission| get_write_cost(submission.get_byte_count())).sum();
+            self.output.lock().rates.record_writes(bulk_cost);
             let (connection_id, accepts_credit) = (self.connection_id, self.accepts_credit);
             self.queue_input(Input::Submit { connection_id, accepts_credit, submissions: valid }, size_bytes)?;
         }

@@ -3,7 +3,6 @@
 //! It never waits for I/O. Each iteration gives every input queue a bounded time slice, so a flood
 //! in one queue delays the others, and the node's deadlines, by at most that slice.
 
-mod cpu_clock;
 mod outputs;
 mod scheduler_thread;
 mod workers;
@@ -67,8 +66,11 @@ impl Reactor {
                 // Verdicts leave before a long run of new requests is evaluated.
                 self.outputs.dispatch_outputs(&mut self.node);
             }
-            if let Some(queued_at) = queues.clients_queued_at.take() {
-                self.context.statistics.stages.record_sample(WriteStage::InputQueue.create_sample(queued_at.elapsed()));
+            if let Some(delay) = queues.clients_queued_at.take().map(|queued_at| queued_at.elapsed()) {
+                self.context.statistics.stages.record_sample(WriteStage::InputQueue.create_sample(delay));
+                let link_delay = self.node.get_excess_link_delay(self.clock.get_now().instant);
+                let credit_limit = self.context.flow_status.lock().credit_limit;
+                self.context.clients.rate_control.record_node_sample(delay, link_delay, credit_limit);
             }
             self.handle_queue(&mut queues.clients);
             deadline = self.advance_node();

@@ -7,11 +7,11 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use slotdb_cluster::{Input, OperationId};
 use slotdb_txn::scheduler::{Command, CostClock, Job, JobResult, Report, Scheduler, SchedulerInput, SchedulerOutput};
 
-use super::cpu_clock::read_thread_cpu_time;
 use super::workers::Workers;
 use crate::NodeError;
 use crate::clock::convert_deadline;
 use crate::context::Context;
+use crate::cpu_clock::read_thread_cpu_time;
 use crate::inputs::Event;
 use crate::statistics::StageMeter;
 

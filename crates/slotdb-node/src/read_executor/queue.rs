@@ -16,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::{CancellationToken, PollSemaphore};
 
 use super::fairness::{FairPermit, FairPermits, ReadAccount, ReadCharge};
+use crate::cpu_clock::read_thread_cpu_time;
 
 /// What every executing read may hold. Byte permits are taken in multiples of it.
 const CHEAP_READ_BYTES: usize = 256 << 10;
@@ -74,19 +75,6 @@ impl NodeReadQueue {
             cpu_turns: Arc::new(Semaphore::new(turn_count)),
         }
     }
-
-    /// Each poll of `read` needs a turn, unless it `is_light`. It holds none while it waits.
-    pub async fn run_in_turns<T>(&self, is_light: bool, read: impl Future<Output = T>) -> T {
-        let (mut read, mut turns) = (pin!(read), (!is_light).then(|| PollSemaphore::new(self.cpu_turns.clone())));
-        poll_fn(|context| -> Poll<T> {
-            let _turn = match &mut turns {
-                Some(turns) => ready!(turns.poll_acquire(context)),
-                None => None,
-            };
-            read.as_mut().poll(context)
-        })
-        .await
-    }
 }
 
 impl ReadQueue {
@@ -118,6 +106,23 @@ impl ReadQueue {
 }
 
 impl ReadQueues<'_> {
+    /// Each poll of `read` needs a turn, unless it `is_light`. It holds none while it waits. The connection is charged
+    /// the CPU time.
+    pub async fn run_in_turns<T>(self, is_light: bool, read: impl Future<Output = T>) -> T {
+        let (mut read, mut turns) = (pin!(read), (!is_light).then(|| PollSemaphore::new(self.node.cpu_turns.clone())));
+        poll_fn(|context| -> Poll<T> {
+            let _turn = match &mut turns {
+                Some(turns) => ready!(turns.poll_acquire(context)),
+                None => None,
+            };
+            let start_time = read_thread_cpu_time();
+            let poll = read.as_mut().poll(context);
+            self.connection.account.add_cpu_time(read_thread_cpu_time().saturating_sub(start_time));
+            poll
+        })
+        .await
+    }
+
     pub fn try_admit_read(self) -> Option<Permits> {
         let (connection, charge) =
             (try_acquire_permits(&self.connection.executing, 1)?, self.connection.account.create_charge());
@@ -188,9 +193,13 @@ mod tests {
     #[test]
     fn only_light_reads_run_without_a_turn() {
         let node = NodeReadQueue::new(FairPermits::new(1, 0, Box::new(|| 1.0)), MAX_READ_BYTES, 1);
-        let run_read = |is_light| node.run_in_turns(is_light, async {}).now_or_never().is_some();
-        assert_eq!(node.run_in_turns(false, async { [true, false].map(run_read) }).now_or_never(), Some([true, false]));
-        let mut waiting_read = Box::pin(node.run_in_turns(false, std::future::pending::<()>()));
+        let queues = ReadQueues { connection: &ReadQueue::new(1, MAX_READ_BYTES), node: &node };
+        let run_read = |is_light| queues.run_in_turns(is_light, async {}).now_or_never().is_some();
+        assert_eq!(
+            queues.run_in_turns(false, async { [true, false].map(run_read) }).now_or_never(),
+            Some([true, false])
+        );
+        let mut waiting_read = Box::pin(queues.run_in_turns(false, std::future::pending::<()>()));
         assert!((&mut waiting_read).now_or_never().is_none() && run_read(false));
     }
 

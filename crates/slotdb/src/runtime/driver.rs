@@ -18,7 +18,7 @@ use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::model::InvalidInput;
 use slotdb_format::time::{Instant, MAX_TIMER_DURATION};
 use slotdb_format::wire::v3::ClientAdapter;
-use slotdb_format::wire::{ClientRequest, ClientResponse, UndecodedPage, decode_client_response};
+use slotdb_format::wire::{ClientRequest, ClientResponse, UndecodedPage, decode_client_response, decompress_response};
 use slotdb_net::{Connection, FrameReader, FrameWriter, NetError};
 use tokio::sync::oneshot;
 
@@ -234,6 +234,7 @@ impl Driver {
     }
 
     fn decode_response(&self, body: &[u8], adapter: Option<&ClientAdapter>) -> Result<Response, DecodeError> {
+        let body = &*decompress_response(body)?;
         let defers_decoding = |id: RequestId| self.responders.get(id.0).is_some_and(|entry| entry.defers_decoding);
         match (UndecodedPage::from_response(body, defers_decoding), adapter) {
             (Some((request_id, page)), _) => Ok(Response::Page(request_id, page)),

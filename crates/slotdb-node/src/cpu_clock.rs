@@ -13,7 +13,7 @@ thread_local! {
 }
 
 /// Too high by at most `CPU_READING_LIFETIME`.
-pub(super) fn read_thread_cpu_time() -> Duration {
+pub fn read_thread_cpu_time() -> Duration {
     if let Some((cpu_time, age)) = LAST_READING.get().map(|(cpu_time, read_at)| (cpu_time, read_at.elapsed()))
         && age < CPU_READING_LIFETIME
     {

@@ -1,0 +1,140 @@
+//! Which requests wait for a rate limit, and how a backlog starts on a new connection.
+
+use slotdb_format::model::{QueryResult, ReadResponse};
+use slotdb_format::wire::RateLimits;
+
+use super::*;
+
+fn create_read(query: Query) -> Request {
+    Request::Read { query, consistency: Consistency::Local, min_position: Position(0), unfolded: None }
+}
+
+fn create_hold() -> Request {
+    let kind = MutationKind::Create { value: vec![0].into(), ttl_ms: Some(1000) };
+    let mutations = vec![Mutation { table: "seats".into(), key: Key::from(1), kind }];
+    Request::Write {
+        operation: Operation::Transaction(Transaction { mutations, ..Default::default() }),
+        route: Route::Log,
+    }
+}
+
+impl Scenario {
+    fn start_gets(&mut self, count: usize) -> Vec<StartedRequest> {
+        (0..count).map(|_| self.start_request(create_read(Query::Get { keys: Vec::new() }))).collect()
+    }
+
+    fn set_rate_limits(&mut self, read_interval_ms: u64, bulk_interval_ms: u64) {
+        let [read_interval, bulk_interval] = [read_interval_ms, bulk_interval_ms].map(Duration::from_millis);
+        self.respond(ClientResponse::RateLimits(RateLimits { read_interval, bulk_interval }));
+    }
+
+    /// Answers the requests that are sent now, and returns their number.
+    fn answer_requests(&mut self) -> usize {
+        let messages = self.take_messages();
+        for message in &messages {
+            match message {
+                &ClientRequest::Read { request_id, .. } => {
+                    let result = QueryResult::Rows(Vec::new());
+                    let result = Ok(ReadResponse { position: Position(1), time: Default::default(), result });
+                    self.respond(ClientResponse::Read { request_id, result });
+                }
+                ClientRequest::SubmitWithTimeout { submission, .. } => {
+                    let verdict = Verdict::new(Position(1), Outcome::Committed);
+                    self.respond(ClientResponse::Decided { intent_id: submission.intent.id, verdict });
+                }
+                _ => panic!("unexpected message {message:?}"),
+            }
+        }
+        messages.len()
+    }
+
+    /// Wakes the client only for responses and at its deadlines. Returns the size of each group of requests.
+    fn answer_for_ms(&mut self, duration_ms: u64) -> Vec<usize> {
+        let (end, mut group_sizes) = (self.now + Duration::from_millis(duration_ms), Vec::new());
+        while self.now < end {
+            group_sizes.extend(std::iter::repeat_with(|| self.answer_requests()).take_while(|count| *count > 0));
+            self.now = self.client.get_deadline().min(end);
+            self.run_step();
+        }
+        group_sizes
+    }
+}
+
+#[test]
+fn backlog_is_sent_in_groups_at_the_rate_and_refused_at_half_of_its_timeout() {
+    let mut scenario = Scenario::new();
+    let reads = scenario.start_gets(1000);
+    scenario.set_rate_limits(10, 0);
+    assert_eq!(scenario.answer_for_ms(4000), [8; 50]);
+    assert_eq!(scenario.get_result(reads[999]), None);
+    scenario.answer_for_ms(1000);
+    assert_eq!(scenario.get_result(reads[999]), Some(&Err(RefusalReason::Overloaded.into())));
+}
+
+#[test]
+fn holds_and_watches_pass_the_limited_reads_and_bulk_writes_of_their_client() {
+    let mut scenario = Scenario::new();
+    scenario.start_gets(3);
+    (0..3).for_each(|_| _ = scenario.start_request(create_transaction(1000)));
+    scenario.set_rate_limits(1000, 1000);
+    assert_eq!(scenario.answer_requests(), 2);
+    for request in [create_hold(), create_hold(), create_read(Query::WatchProgress)] {
+        scenario.start_request(request);
+    }
+    assert_eq!(scenario.answer_requests(), 3);
+    assert!(scenario.answer_for_ms(999).is_empty());
+    scenario.set_rate_limits(0, 0);
+    assert_eq!(scenario.answer_requests(), 4);
+}
+
+#[test]
+fn bulk_write_delays_the_next_in_proportion_to_its_cost() {
+    let counts = [700, 2700].map(|value_bytes| {
+        let mut scenario = Scenario::new();
+        (0..200).for_each(|_| _ = scenario.start_request(create_transaction(value_bytes)));
+        scenario.set_rate_limits(0, 10);
+        scenario.answer_for_ms(1500).iter().sum::<usize>()
+    });
+    assert!((145..165).contains(&counts[0]) && (45..60).contains(&counts[1]), "{counts:?}");
+}
+
+#[test]
+fn rate_limit_survives_its_connection_and_ends_on_a_node_that_sets_none() {
+    let mut scenario = Scenario::new();
+    scenario.start_gets(1000);
+    scenario.set_rate_limits(200, 0);
+    scenario.reset_connection();
+    assert_eq!(scenario.answer_for_ms(150), [1]);
+    scenario.answer_for_ms(4500);
+    assert_eq!(scenario.results.values().filter(|result| result.is_ok()).count(), 1000);
+}
+
+#[test]
+fn backlog_starts_slowly_after_a_lost_connection() {
+    for (outage_ms, expected_count) in [(100, 4 + 50 + 10), (1500, 4 + 4 + 10)] {
+        let mut scenario = Scenario::new();
+        scenario.start_gets(50);
+        (0..50).for_each(|_| _ = scenario.start_request(create_transaction(1)));
+        (0..10).for_each(|_| _ = scenario.start_request(create_hold()));
+        scenario.now = scenario.now + Duration::from_millis(outage_ms);
+        scenario.reset_connection();
+        assert_eq!(scenario.answer_requests(), expected_count);
+        (0..3).for_each(|_| _ = scenario.answer_requests());
+        assert_eq!(scenario.results.len(), 110);
+    }
+}
+
+#[test]
+fn client_waits_longer_for_a_node_that_limits_it() {
+    for (read_interval_ms, expected_ms) in [(0, 100), (10, 400)] {
+        let mut scenario = Scenario::new();
+        scenario.start_request(create_hold());
+        scenario.set_rate_limits(read_interval_ms, 0);
+        let start = scenario.now;
+        while scenario.disconnected_ids.is_empty() {
+            scenario.take_messages();
+            scenario.advance_ms(1);
+        }
+        assert_eq!((scenario.now - start).as_millis(), expected_ms);
+    }
+}
