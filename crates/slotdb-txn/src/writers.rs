@@ -135,6 +135,15 @@ impl WriterRecords {
         })
     }
 
+    /// Whether [`Self::get_status`] would return another status than `NotApplied` without reading the checkpoint.
+    #[inline]
+    pub fn is_known_applied(&self, IntentId { writer_id, sequence }: IntentId) -> bool {
+        self.writers.get(&writer_id).is_some_and(|writer| {
+            writer.sequenced.contains_sequence(sequence)
+                || writer.record.get_status(sequence) != IntentStatus::NotApplied
+        })
+    }
+
     /// `false` also if only the checkpoint has the intent.
     pub fn is_decided(&self, IntentId { writer_id, sequence }: IntentId) -> bool {
         self.writers

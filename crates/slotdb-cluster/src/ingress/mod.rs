@@ -40,7 +40,7 @@ use self::pending::{ForwardQueue, Lookup, Pending, Stage, ValuePlacement};
 use self::pending_table::PendingTable;
 use self::segment_writer::SegmentWriter;
 use self::stage_times::ForwardTimes;
-use self::sweep::Sweep;
+use self::sweep::{MAX_STEP_SUBMISSIONS, Sweep};
 use self::verdicts::send_verdict;
 use super::inbox::InboxWriter;
 use super::replica::Replica;
@@ -221,15 +221,13 @@ impl Ingress {
         if pending.iter_connections().all(|known_id| known_id != connection_id) {
             pending.other_connections.push(connection_id);
         }
-        let previous_deadline = pending.deadline;
-        pending.deadline = previous_deadline.max(submission.get_deadline(now));
+        pending.deadline = pending.deadline.max(submission.get_deadline(now));
         if submission.is_abort() && !pending.is_withheld() {
             // The resolver needs a verdict, so nobody is told `Stored` from here on.
             pending.require_verdict();
             self.credits.force_credit(&mut pending.accounted);
             pending.forward(now, &mut self.forward_queue);
-        } else if pending.deadline > previous_deadline && pending.is_forwarded() && !pending.is_stored() {
-            // The leader's attempt ends at `previous_deadline`.
+        } else if pending.is_attempt_ending(now) {
             pending.forward(now, &mut self.forward_queue);
         } else if pending.is_stored()
             && let Some(response) = pending.create_acknowledgement()
@@ -325,7 +323,8 @@ impl Ingress {
     pub fn handle_closed(&mut self, connection_id: ConnectionId) {
         self.sweep.record_closed(connection_id);
         self.checked_connections.remove(&connection_id);
-        if self.credits.handle_closed(connection_id) {
+        // While many connections close, a sweep of a long table for each would occupy the node's thread.
+        if self.credits.handle_closed(connection_id) && self.pending.len() <= MAX_STEP_SUBMISSIONS {
             self.sweep.request_sweep();
         }
     }

@@ -10,6 +10,7 @@ use slotdb_format::writer_day::WriterDay;
 use super::credits::AccountedUsage;
 use super::inline_budget::SeparableValues;
 use super::segment_writer::{SegmentWriter, StoredValues};
+use super::sweep::SWEEP_INTERVAL;
 use crate::inbox::SubmissionQueue;
 use crate::node::effects::Effects;
 
@@ -94,6 +95,8 @@ pub(super) struct Pending {
     pub received_at: Instant,
     /// When its last caller stops waiting.
     pub deadline: Instant,
+    /// `deadline` when it was last forwarded. The leader drops that attempt then.
+    forwarded_deadline: Instant,
     /// When it was last forwarded or renewed; `received_at` before that.
     pub renewed_at: Instant,
 }
@@ -113,6 +116,7 @@ impl Pending {
         };
         Self {
             deadline: submission.get_deadline(now),
+            forwarded_deadline: Instant::NEVER,
             submission,
             stage,
             values: ValuePlacement::Inline,
@@ -141,6 +145,7 @@ impl Pending {
         if !self.is_expired(now) && !waits_for_inbox {
             let deadline = if self.is_stored() { Instant::NEVER } else { self.deadline };
             // This bounds the leader's work for a connection that has closed. The node renews an attempt before it ends.
+            self.forwarded_deadline = deadline;
             let timeout_ms = get_timeout_ms(now, deadline.min(now + DEFAULT_TIMEOUT));
             (self.forwarding, self.renewed_at) = (Forwarding::Sent { generation: queue.generation }, now);
             if let Some(submission) = self.place_values(now, copy, &mut queue.segments) {
@@ -274,6 +279,14 @@ impl Pending {
     pub fn is_renewal_due(&self, now: Instant) -> bool {
         let interval = if self.submission.is_abort() { MAX_FOLD_AGE } else { DEFAULT_TIMEOUT / 5 * 4 };
         self.accounted.has_credit() && now - self.renewed_at >= interval
+    }
+
+    /// Whether a resend has extended the deadline, and the leader's attempt may end before the next sweep. Forwarding
+    /// each resend would multiply the work of a leader that is already late.
+    pub fn is_attempt_ending(&self, now: Instant) -> bool {
+        self.deadline > self.forwarded_deadline
+            && now + 2 * SWEEP_INTERVAL >= self.forwarded_deadline
+            && !self.is_stored()
     }
 
     pub fn iter_connections(&self) -> impl Iterator<Item = ConnectionId> {

@@ -81,6 +81,7 @@ impl Ingress {
     fn needs_resend(&self, now: Instant, pending: &Pending) -> bool {
         matches!(pending.forwarding, Forwarding::Sent { generation } if generation != self.forward_queue.generation)
             || pending.is_renewal_due(now)
+            || pending.is_attempt_ending(now)
             || pending.has_expired_segment(self.forward_queue.segments.log_time)
     }
 

@@ -106,6 +106,12 @@ impl EncodedSubmission {
         self.timeout_ms
     }
 
+    /// Whether inserts of the direct path are attached to the intent.
+    pub fn has_unfolded(&self) -> bool {
+        // The encoding starts with their count.
+        self.bytes[0] != 0
+    }
+
     pub fn is_insert(&self) -> bool {
         self.operation_tag == INSERT_TAG
     }
@@ -195,6 +201,12 @@ impl SubmissionGroup {
 
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
+    }
+
+    /// Ends the timeout of each submission that `is_selected` accepts. Returns their number.
+    pub fn expire_submissions(&mut self, is_selected: impl Fn(&EncodedSubmission) -> bool) -> usize {
+        let selected = self.submissions.iter_mut().filter(|submission| is_selected(submission));
+        selected.map(|submission| submission.timeout_ms = 0).count()
     }
 
     /// An inbox object whose body is a `Vec<Submission>`.

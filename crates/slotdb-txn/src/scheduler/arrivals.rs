@@ -16,6 +16,8 @@ use crate::Sequencer;
 /// Groups that are being prepared or wait for the sequencer. The overlay must keep every write since the oldest.
 const MAX_STAGES: usize = 16;
 const MAX_SMALL_JOB_COUNT: usize = 3;
+/// After a repeat, this many stages are searched for others before they are prepared.
+const FILTERED_STAGE_COUNT: usize = 4 * MAX_STAGES;
 
 pub(super) enum Stage {
     Preparing,
@@ -37,6 +39,8 @@ pub(super) struct Arrivals {
     unprepared: VecDeque<Arrival>,
     stages: VecDeque<(StageBasis, Stage)>,
     first_stage_number: u64,
+    /// The stages that are still to be searched for repeats. Without repeats, the search would only slow the sequencer.
+    filtered_stage_count: usize,
     limits: SchedulerLimits,
     /// Freed by the next preparation, since freeing what other threads allocated misses the cache.
     finished: (Vec<Stage>, VecDeque<Box<QueuedSubmission>>),
@@ -48,6 +52,7 @@ impl Arrivals {
             unprepared: VecDeque::new(),
             stages: VecDeque::new(),
             first_stage_number: 0,
+            filtered_stage_count: 0,
             limits,
             finished: Default::default(),
         }
@@ -99,6 +104,25 @@ impl Arrivals {
         self.first_stage_number += 1;
     }
 
+    /// A prepared submission has turned out to be a copy of a sequenced one.
+    pub fn record_repeat(&mut self) {
+        self.filtered_stage_count = FILTERED_STAGE_COUNT;
+    }
+
+    /// Makes the preparation skip the copies of sequenced submissions. A queue causes resends, and if each cost as much as
+    /// its original, the queue would never drain.
+    fn expire_repeats(&mut self, arrivals: &mut [Arrival], sequencer: &Sequencer) {
+        let Some(remaining_count) = self.filtered_stage_count.checked_sub(1) else { return };
+        self.filtered_stage_count = remaining_count;
+        for arrival in arrivals {
+            if let Arrival::Forwarded { submissions, inbox_name: None, .. } = arrival
+                && submissions.expire_submissions(|submission| sequencer.is_repeat(submission)) > 0
+            {
+                self.record_repeat();
+            }
+        }
+    }
+
     pub fn free_later(&mut self, queued: Box<QueuedSubmission>) {
         self.finished.1.push_back(queued);
     }
@@ -148,6 +172,7 @@ impl Arrivals {
                 byte_count += next.count_bytes();
                 arrivals.push(next);
             }
+            self.expire_repeats(&mut arrivals, sequencer);
             let (finished, base_class_cost) = (std::mem::take(&mut self.finished), self.limits.base_class_cost);
             if byte_count < self.limits.min_prepared_bytes {
                 let group = PreparedGroup::new(now, &prober, arrivals, base_class_cost, None);

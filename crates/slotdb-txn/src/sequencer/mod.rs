@@ -342,6 +342,12 @@ impl Sequencer {
         Ok(decision)
     }
 
+    /// Whether `submission` is known to get no entry, because an earlier copy has one.
+    #[inline]
+    pub(crate) fn is_repeat(&self, submission: &EncodedSubmission) -> bool {
+        self.writers.is_known_applied(submission.get_id()) && !submission.has_unfolded()
+    }
+
     fn check_intent_is_new(&mut self, intent_id: IntentId, loader: &mut Loader<'_>) -> Result<bool, Deferred> {
         if self.is_writer_retired(intent_id) {
             return Ok(false);

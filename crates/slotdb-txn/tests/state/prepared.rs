@@ -438,3 +438,15 @@ fn remove_range_reads(mut operation: Operation) -> Operation {
     }
     operation
 }
+
+#[test]
+fn copies_of_sequenced_submissions_are_not_evaluated_once_one_was_found() {
+    let mut scenario = start_with_known_writer(TestDatabase::new());
+    let intents = Vec::from_iter((1..=50).map(|key| create_intent(0, 2000 + key as u64, 0, hold_seats([key]))));
+    let counts = [(); 3].map(|()| {
+        scenario.submit_intents(intents.clone());
+        scenario.commit_all();
+        scenario.take_counts()
+    });
+    assert_eq!(counts, [(50, 0), (0, 50), (0, 0)]);
+}

@@ -340,6 +340,12 @@ impl Queues {
             }
             self.counters.invalid_entry_count += evaluated_count;
         }
+        let (submission, inbox_name, _) = &group.submissions[item_index];
+        if inbox_name.is_none() && sequencer.is_repeat(submission) {
+            self.arrivals.record_repeat();
+            self.progress.record_arrival(byte_count, None);
+            return EFFECT_COST;
+        }
         let (mut queued, probe) = match group.sources[item_index] {
             (Source::Encoded, probe) => {
                 let queued = QueuedSubmission::decode(&group.submissions[item_index].0, None, group.received_at);
