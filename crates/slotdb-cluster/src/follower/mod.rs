@@ -216,11 +216,12 @@ impl Follower {
     }
 
     /// Without a leader the message is dropped; `LeaderChanged` asks for it again.
-    pub fn send_to_leader(&self, message: PeerMessage, effects: &mut Effects) {
+    pub fn send_to_leader(&mut self, message: PeerMessage, effects: &mut Effects) {
         if let Some(session) = &self.session {
             let is_mergeable = self.follower_count > self.max_direct_senders
                 && matches!(message, PeerMessage::Forward { inbox_name: None, .. });
-            effects.send(self.relay.get_forward_link().filter(|_| is_mergeable).unwrap_or(session.link), message);
+            let relay_link = if is_mergeable { self.relay.use_forward_link() } else { None };
+            effects.send(relay_link.unwrap_or(session.link), message);
         }
     }
 

@@ -37,6 +37,8 @@ pub(super) struct Relay {
     subscription: Option<Subscription>,
     subscribers: Vec<Subscriber>,
     is_link_lost: bool,
+    /// Submissions have gone to a relay since [`Self::take_link_loss`] last returned `true`.
+    has_forwarded: bool,
 }
 
 impl Relay {
@@ -50,8 +52,10 @@ impl Relay {
     }
 
     /// The link for this node's submissions, unless they go to the leader itself.
-    pub fn get_forward_link(&self) -> Option<PeerLink> {
-        self.subscription.as_ref().filter(|subscription| !subscription.is_bypassed)?.link
+    pub fn use_forward_link(&mut self) -> Option<PeerLink> {
+        let link = self.subscription.as_ref().filter(|subscription| !subscription.is_bypassed)?.link?;
+        self.has_forwarded = true;
+        Some(link)
     }
 
     /// Whether the relay has answered no renewal for so long that waiting for its stream is useless.
@@ -68,7 +72,7 @@ impl Relay {
 
     /// Whether a link to a relay has ended or timed out since the last call, and with it the submissions sent on it.
     pub fn take_link_loss(&mut self) -> bool {
-        std::mem::take(&mut self.is_link_lost)
+        std::mem::take(&mut self.is_link_lost) && std::mem::take(&mut self.has_forwarded)
     }
 
     pub fn set_relay_address(&mut self, address: Option<&str>, effects: &mut Effects) {
@@ -130,5 +134,24 @@ impl Relay {
                 effects.send(subscriber.link, message);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Relays change most when the cluster is overloaded, and then a needless resend of every pending write prolongs that.
+    #[test]
+    fn change_of_relay_causes_a_resend_only_if_submissions_went_through_it() {
+        let (mut relay, mut effects) = (Relay::default(), Effects::default());
+        relay.set_relay_address(Some("first"), &mut effects);
+        let losses = [(false, "second"), (true, "third"), (false, "fourth")].map(|(is_used, next_address)| {
+            relay.subscription.as_mut().unwrap().link = Some(effects.connect(String::new()));
+            assert!(!is_used || relay.use_forward_link().is_some());
+            relay.set_relay_address(Some(next_address), &mut effects);
+            relay.take_link_loss()
+        });
+        assert_eq!(losses, [false, true, false]);
     }
 }

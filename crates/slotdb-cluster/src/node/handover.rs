@@ -48,7 +48,7 @@ impl Node {
                 return Err("some of the node's requests to the store fail");
             }
             NodeControl::TakeLeadership => {
-                if let Role::Follower(follower) = &self.role {
+                if let Role::Follower(follower) = &mut self.role {
                     follower.send_to_leader(PeerMessage::RequestLeadership, &mut self.effects);
                 }
                 role == NodeRole::Leader
