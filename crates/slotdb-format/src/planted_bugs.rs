@@ -215,6 +215,8 @@ pub enum PlantedBug {
     MirrorCopiesUncommitted,
     /// A batch is copied with its references to the segments of the primary.
     MirrorCopiesReferences,
+    /// A node reports a segment as mirrored although its PUT to the mirror has failed.
+    FailedSegmentPutCountsAsMirrored,
     /// A copier continues after a promotion, and its epoch follows one of a later view.
     MirrorCopyIgnoresView,
     /// The witness is replaced without its `If-Match`.

@@ -6,15 +6,23 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::ids::DatabaseId;
 use crate::log::ZonalBucketId;
 use crate::store::{ObjectVersion, PutCondition};
 use crate::time::Timestamp;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum BucketId {
+    Regional,
+    Zonal(ZonalBucketId),
+    /// The receiver uses its own endpoint and credentials, and only if its log names this mirror.
+    Mirror(DatabaseId),
+}
+
 /// The receiver makes one direct attempt. Paths are relative to the database's prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProxyRequest {
-    /// `None` for the regional bucket.
-    pub bucket_id: Option<ZonalBucketId>,
+    pub bucket_id: BucketId,
     /// It is no request of the log protocol, so it must not occupy the log's connections.
     pub is_bulk: bool,
     pub operation: ProxyOperation,
@@ -33,6 +41,12 @@ pub struct ProxyResponse {
     pub result: ProxyResult,
     /// The `Date` of a response of the store to a request that the sender started after it had received this one.
     pub store_time: Option<Timestamp>,
+}
+
+impl ProxyResponse {
+    pub fn new_failure(cause: impl ToString) -> Self {
+        Self { result: ProxyResult::Failed { message: cause.to_string(), is_throttled: false }, store_time: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - Only committed batches are copied, in order, from the written head of the copy epoch.
-//! - A copied batch has its values, and no reference to a segment.
+//! - A copied batch refers only to segments that have landed in the mirror.
 //! - A reported cursor is a committed prefix of the mirror's log, so every promotion keeps it.
 //! - A reported `current_at` precedes the start of a slot that has landed, or of a probe that has found no fence.
 use std::collections::VecDeque;
@@ -29,7 +29,7 @@ use slotdb_lsm::compaction::Spawner;
 use slotdb_lsm::segments::SegmentReader;
 
 use crate::epoch::{MirrorBucket, MirrorEpoch, TakeoverResult, read_log};
-use crate::source::{BatchQueue, BatchSource, has_references, inline_values};
+use crate::source::{BatchQueue, BatchSource, inline_values};
 use crate::witness::read_witness;
 
 /// Before compression. A window of such slots is in memory, and as many more as are being prepared.
@@ -210,7 +210,7 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
         let (CopyTask { primary, queue, .. }, mut collected_position) = (&self.task, Position(0));
         loop {
             let mut source = BatchSource::new(primary.clone(), queue.clone(), start);
-            source.collected_position = collected_position;
+            source.min_queued_position = collected_position;
             let mut slots =
                 pin!(self.read_steps(source).map(|step| self.prepare_slot(step)).buffered(MAX_PREPARED_SLOTS));
             let failure = loop {
@@ -246,14 +246,18 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
         })
     }
 
-    /// Replaces references by their values on another thread, so that several slots overlap their reads and compression.
+    /// Replaces the references that the mirror could not read by their values, on another thread, so that several slots overlap their reads and compression.
     async fn prepare_slot(
         &self,
         step: Result<Vec<SealedBatch>, StorageError>,
     ) -> Result<Vec<SealedBatch>, SlotFailure> {
         let batches = step.map_err(SlotFailure::Storage)?;
-        let Some(last) = batches.iter().rfind(|batch| has_references(batch)) else { return Ok(batches) };
-        let (position, task) = (last.get_head().position, inline_values(self.task.segments.clone(), batches));
+        let indexes =
+            Vec::from_iter((0..batches.len()).filter(|index| self.task.queue.needs_inline_values(&batches[*index])));
+        let Some(position) = indexes.last().map(|index| batches[*index].get_head().position) else {
+            return Ok(batches);
+        };
+        let task = inline_values(self.task.segments.clone(), batches, indexes);
         let task = self.task.spawner.spawn_with_handle(task).expect("a spawner accepts tasks while it exists");
         task.await.map_err(|error| match error {
             SegmentError::Missing(_) => SlotFailure::CollectedSegment(position),

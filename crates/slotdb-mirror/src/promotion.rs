@@ -48,6 +48,8 @@ struct Fork {
     is_lossless: bool,
     /// The last batches before it.
     queue: BatchQueue,
+    /// The end of the last of those that refers to a segment.
+    last_reference_position: Position,
 }
 
 pub struct Promoter<'a, B, E, R> {
@@ -98,7 +100,7 @@ where
             if record.cursor.get_role().mode == EpochMode::Async {
                 return self.read_promotion(&record).await;
             }
-            let Some(Fork { cursor: fork, queue, .. }) = &lossy_fork else {
+            let Some(Fork { cursor: fork, queue, last_reference_position, .. }) = &lossy_fork else {
                 match self.end_log(&record).await? {
                     Some(fork) if fork.cursor.get_role().mode == EpochMode::Async => {
                         return self.read_promotion(&record).await;
@@ -112,7 +114,8 @@ where
             };
             self.require_accepted_loss()?;
             let number = record.number;
-            let source = BatchSource::new(mirror.clone(), queue.clone(), record.cursor.head);
+            let mut source = BatchSource::new(mirror.clone(), queue.clone(), record.cursor.head);
+            source.min_queued_position = *last_reference_position;
             match write_state(record, source, (self.create_engine)()?, fork).await {
                 Ok(record) => {
                     let start_position = draw_start_position(fork.head.position, &mut self.draw_integer);
@@ -169,7 +172,11 @@ where
     async fn end_log(&mut self, record: &CheckpointRecord) -> Result<Option<Fork>, StorageError> {
         let (queue, catalog) =
             (BatchQueue::new(record.cursor.head.position, MAX_QUEUED_BYTES), Mutex::new(record.catalog.clone()));
+        let last_reference_position = Mutex::new(Position(0));
         let on_batch = |batch: SealedBatch| {
+            if batch.batch.entries.has_references() {
+                *last_reference_position.lock() = batch.get_head().position;
+            }
             apply_catalog_effects(&mut catalog.lock(), &batch.batch);
             queue.push_batch(batch);
         };
@@ -192,7 +199,8 @@ where
             TakeoverResult::Refused(cursor) => cursor,
         };
         let is_lossless = is_synchronous(&catalog.lock(), revoked_revision);
-        Ok((cursor.get_role().mode != EpochMode::Copy).then_some(Fork { cursor, is_lossless, queue }))
+        let fork = Fork { cursor, is_lossless, queue, last_reference_position: last_reference_position.into_inner() };
+        Ok((cursor.get_role().mode != EpochMode::Copy).then_some(fork))
     }
 
     /// Makes the log after `fork` that of a primary, whose nodes then elect a leader. Returns whether it is one.

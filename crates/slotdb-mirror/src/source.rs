@@ -1,5 +1,5 @@
 //! Committed batches in log order: from memory if they are there, and otherwise from the bucket.
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -7,7 +7,7 @@ use slotdb_checkpoint::StorageError;
 use slotdb_format::ids::Position;
 use slotdb_format::log::{CommittedBatch, LogHead, SealedBatch};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::segment::SegmentError;
+use slotdb_format::segment::{SegmentError, SegmentName};
 use slotdb_format::time::Instant;
 use slotdb_history::{HistoryBucket, HistoryScanner, UncopiedBatches};
 use slotdb_lsm::segments::{SegmentReader, inline_batches};
@@ -33,11 +33,20 @@ struct QueueState {
     end_position: Position,
     /// The latest time at which the leader has added batches or requested a probe, on its own clock.
     sent_at: Option<Instant>,
+    /// Segments that have landed in the mirror. Those that expire before the first of `batches` are dropped.
+    mirrored_segments: BTreeSet<SegmentName>,
 }
 
 impl BatchQueue {
     pub fn new(end_position: Position, max_bytes: usize) -> Self {
-        let state = QueueState { batches: VecDeque::new(), byte_count: 0, max_bytes, end_position, sent_at: None };
+        let state = QueueState {
+            batches: VecDeque::new(),
+            byte_count: 0,
+            max_bytes,
+            end_position,
+            sent_at: None,
+            mirrored_segments: BTreeSet::new(),
+        };
         Self { state: Arc::new(Mutex::new(state)), events: Arc::default() }
     }
 
@@ -50,6 +59,27 @@ impl BatchQueue {
     /// Asks for a proof that the mirror's log had not ended at the leader's time `sent_at`.
     pub fn request_probe(&self, sent_at: Instant) {
         self.send_event(1, sent_at);
+    }
+
+    pub fn add_mirrored_segment(&self, name: SegmentName) {
+        let mut state = self.state.lock();
+        let first_time = state.batches.front().map(|batch| batch.get_head().time);
+        while state.mirrored_segments.first().is_some_and(|oldest| Some(oldest.get_expiry()) < first_time) {
+            state.mirrored_segments.pop_first();
+        }
+        state.mirrored_segments.insert(name);
+    }
+
+    /// Whether `batch` refers to a segment that the mirror is not known to have.
+    pub(crate) fn needs_inline_values(&self, batch: &SealedBatch) -> bool {
+        let entries = &batch.batch.entries;
+        if !entries.has_references() || is_planted(PlantedBug::MirrorCopiesReferences) {
+            return false;
+        }
+        let mut names = Vec::from_iter(entries.iter_references().map(|reference| reference.segment));
+        names.dedup();
+        let segments = &self.state.lock().mirrored_segments;
+        !names.iter().all(|name| segments.contains(name))
     }
 
     fn send_event(&self, event_index: usize, sent_at: Instant) {
@@ -115,13 +145,13 @@ pub(crate) struct BatchSource<B> {
     /// The end of the returned batches. Only its position is exact.
     head: LogHead,
     scanner: Option<HistoryScanner<B>>,
-    /// The queued batches up to here may refer to collected segments, so they come from the history, which has their values.
-    pub collected_position: Position,
+    /// The batches up to here come from the history, which gives them with their values even if a segment is collected.
+    pub min_queued_position: Position,
 }
 
 impl<B: HistoryBucket> BatchSource<B> {
     pub fn new(bucket: B, queue: BatchQueue, start: LogHead) -> Self {
-        Self { bucket, queue, head: start, scanner: None, collected_position: Position(0) }
+        Self { bucket, queue, head: start, scanner: None, min_queued_position: Position(0) }
     }
 
     pub async fn wait_for_batch(&mut self) {
@@ -147,7 +177,7 @@ impl<B: HistoryBucket> BatchSource<B> {
     }
 
     async fn read_batch(&mut self) -> Result<Option<SealedBatch>, StorageError> {
-        if self.head.position >= self.collected_position
+        if self.head.position >= self.min_queued_position
             && let Some(batch) = self.queue.find_batch_after(self.head.position)
         {
             self.scanner = None;
@@ -163,19 +193,16 @@ impl<B: HistoryBucket> BatchSource<B> {
     }
 }
 
-pub(crate) fn has_references(batch: &SealedBatch) -> bool {
-    batch.batch.entries.has_references() && !is_planted(PlantedBug::MirrorCopiesReferences)
-}
-
-/// `batches` with their values, and with no reference to a segment. The values come from their writers' memory if they can.
+/// `batches`, in which those at `indexes` have their values and no reference. The values come from their writers' memory if they can.
 pub(crate) async fn inline_values(
     segments: Arc<dyn SegmentReader>,
     mut batches: Vec<SealedBatch>,
+    indexes: Vec<usize>,
 ) -> Result<Vec<SealedBatch>, SegmentError> {
-    let selected = Vec::from_iter(batches.iter().filter(|batch| has_references(batch)).map(CommittedBatch::from));
+    let selected = Vec::from_iter(indexes.iter().map(|index| CommittedBatch::from(&batches[*index])));
     let inlined = inline_batches(&*segments, &selected, ReadPriority::Bulk).await?;
-    for (batch, inlined) in batches.iter_mut().filter(|batch| has_references(batch)).zip(inlined) {
-        *batch = seal_batch(&inlined);
+    for (index, inlined) in indexes.into_iter().zip(inlined) {
+        batches[index] = seal_batch(&inlined);
     }
     Ok(batches)
 }

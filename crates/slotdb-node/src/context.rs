@@ -21,6 +21,7 @@ use crate::clients::ClientRegistry;
 use crate::connections::RequestClient;
 use crate::identity::Identity;
 use crate::inputs::InputQueue;
+use crate::mirror_client::MirrorClient;
 use crate::read_executor::ReadExecutor;
 use crate::statistics::{Statistics, convert_histogram};
 use crate::store_access::StoreAccess;
@@ -61,6 +62,8 @@ pub struct Context {
     pub flow_status: Mutex<FlowStatus>,
     /// See `Node::get_mirror_status`.
     pub mirror_status: Mutex<slotdb_format::model::MirrorStatus>,
+    /// That of the latest mirror that the log has named.
+    pub mirror_client: Mutex<Option<Arc<MirrorClient>>>,
     /// Tasks that deliver outputs. They get a short time to finish after the node's thread has ended.
     pub output_tasks: TaskTracker,
     /// Ends every task.
@@ -110,6 +113,7 @@ impl Context {
             older_format: Mutex::default(),
             flow_status: Mutex::default(),
             mirror_status: Mutex::default(),
+            mirror_client: Mutex::default(),
             output_tasks: TaskTracker::new(),
             client_cancellation: cancellation.child_token(),
             cancellation,

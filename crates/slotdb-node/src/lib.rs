@@ -20,6 +20,7 @@ mod identity;
 mod inputs;
 mod jobs;
 mod mirror;
+mod mirror_client;
 mod options;
 mod peer_requests;
 mod rate_limits;

@@ -4,7 +4,8 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use futures::FutureExt;
 use slotdb_cluster::wire::requests::{MAX_PEER_MESSAGE_BYTES, PeerClient, PeerError, PeerRequest, PeerResponse};
-use slotdb_format::store_proxy::{ProxyRequest, ProxyResponse};
+use slotdb_format::store_proxy::{BucketId, ProxyRequest, ProxyResponse};
+use slotdb_format::stored::witness::WitnessLocation;
 use slotdb_store::StoreRoutes;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -57,7 +58,14 @@ pub async fn execute_for_peer(context: Arc<Context>, request: ProxyRequest) -> P
     let runtime = if request.is_bulk { context.runtimes.background.clone() } else { context.runtimes.commit.clone() };
     let task = runtime.spawn(async move {
         let _permit = context.store_proxy.permits[usize::from(request.is_bulk)].acquire().await;
-        context.zonal.buckets.execute_for_peer(&request, MAX_PEER_MESSAGE_BYTES as u64 / 2).await
+        let (max_bytes, mirror_client) = (MAX_PEER_MESSAGE_BYTES as u64 / 2, context.mirror_client.lock().clone());
+        match mirror_client.filter(|client| BucketId::Mirror(client.get_mirror_id()) == request.bucket_id) {
+            Some(client) => match client.open_for_writes(WitnessLocation::Mirror).await {
+                Ok(opened) => opened.bucket.execute_for_peer(&request, max_bytes).await,
+                Err(error) => ProxyResponse::new_failure(error),
+            },
+            None => context.zonal.buckets.execute_for_peer(&request, max_bytes).await,
+        }
     });
     match AbortOnDropHandle::new(task).await {
         Ok(response) => response,

@@ -4,8 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use slotdb_format::log::ZonalBucketId;
-use slotdb_format::store_proxy::{ProxyOperation, ProxyRequest};
+use slotdb_format::store_proxy::{BucketId, ProxyOperation, ProxyRequest};
 use xxhash_rust::xxh3::Xxh3Default;
 
 /// A request may take its size at this rate longer than the others of its class.
@@ -50,7 +49,7 @@ impl Outcome {
 /// The requests that share their first route and their latency estimates.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RequestClass {
-    pub bucket_id: Option<ZonalBucketId>,
+    pub bucket_id: BucketId,
     pub method: Method,
     /// The first segment of the path.
     pub directory: Arc<str>,
@@ -66,6 +65,12 @@ pub struct RequestInfo {
     pub(crate) byte_count: u64,
     /// Whether the router itself may repeat it.
     pub(crate) is_repeatable: bool,
+}
+
+impl RequestClass {
+    pub fn is_regional(&self) -> bool {
+        self.bucket_id == BucketId::Regional
+    }
 }
 
 impl RequestInfo {

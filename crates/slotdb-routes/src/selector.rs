@@ -83,14 +83,14 @@ impl RouteSelector {
         };
         for (class, state) in &self.classes {
             access.is_degraded |= state.is_degraded(now);
-            if class.bucket_id.is_none() && matches!(class.method, Method::Get | Method::List) {
+            if class.is_regional() && matches!(class.method, Method::Get | Method::List) {
                 access.read_silence = access.read_silence.max(state.silence.get_observed_duration(now));
                 if class.method == Method::Get && &*class.directory == "tables" {
                     // Reads that are as slow as the latest answered one must not be refused.
                     let (silence, latency) = (state.silence.get_duration(now), state.latest_latency);
                     access.table_silence = access.table_silence.max(silence.saturating_sub(latency * 2));
                 }
-            } else if class.bucket_id.is_none() && class.method == Method::Put && state.silence.has_failure() {
+            } else if class.is_regional() && class.method == Method::Put && state.silence.has_failure() {
                 access.write_silence = access.write_silence.max(state.silence.get_observed_duration(now));
             }
         }
@@ -152,7 +152,7 @@ impl RouteSelector {
     pub fn record_response(&mut self, now: Instant, request: &RequestInfo, route: &Route, outcome: Outcome) {
         if outcome.is_answer() {
             self.get_class(request).silence.record_answer();
-            request.class.bucket_id.is_none().then(|| self.silence.record_answer());
+            request.class.is_regional().then(|| self.silence.record_answer());
         }
         let is_route = |peer: &&mut Peer| matches!(route, Route::Peer(address) if *address == peer.address);
         if let Some(peer) = self.peers.iter_mut().find(is_route) {
@@ -168,7 +168,7 @@ impl RouteSelector {
         response: Option<(Outcome, Instant)>,
     ) {
         self.get_class(request).silence.record_end(now);
-        request.class.bucket_id.is_none().then(|| self.silence.record_end(now));
+        request.class.is_regional().then(|| self.silence.record_end(now));
         if self.running.remove(&attempt.id) == Some(true) {
             return;
         }
@@ -226,8 +226,8 @@ impl RouteSelector {
         class.record_sample(now, &attempt.route, Sample { started_at: attempt.started_at, latency });
         if !was_degraded && class.is_degraded(now) {
             let RequestClass { method, directory, bucket_id, .. } = &request.class;
-            let (peer, is_zonal) = (class.get_detour_address().map(|address| &**address), bucket_id.is_some());
-            tracing::warn!(?method, %directory, is_zonal, peer, "these store requests work only through another node");
+            let peer = class.get_detour_address().map(|address| &**address);
+            tracing::warn!(?method, %directory, ?bucket_id, peer, "these store requests work only through another node");
         }
     }
 
@@ -286,7 +286,7 @@ impl RouteSelector {
         open.attempts.push(attempt.clone());
         self.running.insert(attempt.id, false);
         self.get_class(request).silence.record_start(now);
-        request.class.bucket_id.is_none().then(|| self.silence.record_start(now));
+        request.class.is_regional().then(|| self.silence.record_start(now));
         attempt
     }
 }

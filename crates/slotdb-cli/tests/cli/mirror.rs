@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use slotdb::{ConnectOptions, Database, Error, Position};
@@ -348,6 +349,43 @@ fn mirror_has_the_values_of_segments() {
     drop(primary);
     regions.run_promote().expect_exit_code(0);
     assert_eq!(scan_values(&regions.start_mirror_node(), &["seats"]), json!([1, 2]));
+}
+
+#[test]
+fn promotion_reads_the_segments_that_were_written_to_a_synchronous_mirror() {
+    for is_lossless in [true, false] {
+        let regions = Regions { east: Store::start(), west: Store::start() };
+        let arguments = ["bench", "node", "--listen", "127.0.0.1:0", "--segments", "all"];
+        let primary = Server::start(&mut create_command(&regions.east, &regions.west, LIVE, &arguments));
+        run_client(&primary, &["create-table", "seats"]);
+        add_mirror(&regions.east, &regions.west, &primary, [LIVE, MIRROR]).expect_exit_code(0);
+        run_client(&primary, &["mirror", "set", "--mode", "sync"]);
+        for key in ["1", "2", "3"] {
+            put_row(&primary, &["seats", key, key]);
+        }
+        if !is_lossless {
+            run_client(&primary, &["mirror", "set", "--mode", "async"]);
+        }
+        drop(primary);
+        let client = regions.west.open_client(MIRROR);
+        let segments: Vec<_> =
+            regions.west.runtime.block_on(client.list_objects("segments", None).try_collect()).unwrap();
+        assert!(segments.len() >= 3, "{segments:?}");
+        let fork = regions.run_promote().expect_exit_code(0).parse_lines().remove(0);
+        assert_eq!(fork["start_position"] == fork["fork_position"], is_lossless);
+        assert_eq!(scan_values(&regions.start_mirror_node(), &["seats"]), json!([1, 2, 3]));
+    }
+}
+
+#[test]
+fn leader_that_alone_loses_the_mirror_copies_through_a_follower() {
+    let (regions, leader) = Regions::start();
+    let mut command = create_command(&regions.east, &regions.west, LIVE, &["bench", "node", "--listen", "127.0.0.1:0"]);
+    let follower = Server::start(command.env("SLOTDB_MIRROR_AWS_ACCESS_KEY_ID", "follower"));
+    put_row(&follower, &["seats", "2", "20"]);
+    regions.cut_off_mirror();
+    // An asynchronous leader does not hand over for lack of the mirror.
+    regions.wait_until_mirrored(&leader, &put_row(&leader, &["seats", "3", "30"]), 60).unwrap();
 }
 
 #[test]

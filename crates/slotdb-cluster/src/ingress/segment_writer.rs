@@ -1,6 +1,7 @@
 //! Packs the values of this node's writes into segments, and gives the writes back once a segment has landed.
 //!
 //! Every attempt has a new name, so an ambiguous PUT needs no read, and a name has one content.
+//! While answers wait for a mirror, an attempt stores the segment in both buckets, so the mirror's slots need no values.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{IntentId, NodeId};
 use slotdb_format::latency::{LatencyEstimator, MIN_HEDGE_DELAY};
+use slotdb_format::model::MirrorSetting;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::segment::{SEGMENT_LIFETIME_MS, SegmentName};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
@@ -21,7 +23,7 @@ use crate::inbox::SubmissionQueue;
 use crate::node::effects::Effects;
 use crate::node::operation::{Operation, SegmentTag};
 use crate::replica::Replica;
-use crate::{NodeConfig, Output};
+use crate::{MirrorOutput, NodeConfig, Output};
 
 /// Of groups, and of their PUTs. Past it the writes wait.
 const MAX_IN_FLIGHT_COUNT: usize = 128;
@@ -59,6 +61,8 @@ struct Group {
     segment: Option<BuiltSegment>,
     retry: Backoff,
     attempt_count: u32,
+    /// The attempts that have landed in one of two buckets.
+    landed: Vec<SegmentTag>,
 }
 
 pub(crate) struct SegmentWriter {
@@ -82,6 +86,9 @@ pub(crate) struct SegmentWriter {
     put_count: usize,
     /// Of segments alone: their size must not lengthen the timeouts of elections.
     put_latency: LatencyEstimator,
+    mirror_put_latency: LatencyEstimator,
+    /// As of the last step.
+    is_mirror_awaited: bool,
     /// The writes to forward, each inline unless it has stored values.
     pub(super) finished: VecDeque<(IntentId, Option<Box<StoredValues>>)>,
 }
@@ -102,6 +109,8 @@ impl SegmentWriter {
             next_group_at: Instant(0),
             put_count: 0,
             put_latency: LatencyEstimator::default(),
+            mirror_put_latency: LatencyEstimator::default(),
+            is_mirror_awaited: false,
             finished: VecDeque::new(),
         }
     }
@@ -125,6 +134,7 @@ impl SegmentWriter {
         let is_allowed = catalog.get_cluster_version() >= ClusterVersion::V5;
         self.is_enabled = self.policy.is_some() && is_allowed && replica.log_time > Timestamp(0);
         self.log_time = replica.log_time.max(replica.get_cursor().head.time);
+        self.is_mirror_awaited = replica.is_mirror_awaited();
         self.budget.update_share(now, node_count);
         let unflushed_share = replica.get_unflushed_bytes() as f64 / self.get_max_unflushed_bytes(node_count) as f64;
         let memory_share = replica.state.get_memory_bytes() as f64 / self.max_state_bytes as f64;
@@ -146,6 +156,7 @@ impl SegmentWriter {
                 segment: None,
                 retry: Backoff::default(),
                 attempt_count: 0,
+                landed: Vec::new(),
             };
             self.groups.insert(self.last_number, group);
             let (catalog, min_value_bytes) = (replica.state.get_catalog().clone(), policy.min_value_bytes);
@@ -155,7 +166,10 @@ impl SegmentWriter {
         let built_groups = self.groups.iter().filter(|(_, group)| group.segment.is_some());
         let due_groups = built_groups.filter(|(_, group)| effects.poll_deadline(now, group.retry.due_at));
         let due_numbers = Vec::from_iter(due_groups.map(|(group_number, _)| *group_number));
-        due_numbers.into_iter().for_each(|group_number| self.start_attempt(now, group_number, &policy, effects));
+        let mirror = replica.find_mirror().filter(|_| self.is_mirror_awaited);
+        for group_number in due_numbers {
+            self.start_attempt(now, group_number, (&policy, mirror), effects);
+        }
     }
 
     /// The writes of the next segment, if one is due.
@@ -185,9 +199,21 @@ impl SegmentWriter {
         is_due.then(|| queues.into_iter().flatten().filter_map(SubmissionQueue::take_group).flatten().collect())
     }
 
-    fn start_attempt(&mut self, now: Instant, group_number: u64, policy: &SegmentPolicy, effects: &mut Effects) {
+    fn start_attempt(
+        &mut self,
+        now: Instant,
+        group_number: u64,
+        (policy, mirror): (&SegmentPolicy, Option<&MirrorSetting>),
+        effects: &mut Effects,
+    ) {
         let Some(group) = self.groups.get_mut(&group_number) else { return };
         let Some(segment) = &group.segment else { return };
+        // The leader then copies the values, unless the mirror's PUT lands before their entries commit.
+        if let Some(&SegmentTag { name, .. }) = group.landed.iter().find(|tag| tag.mirror_id.is_none())
+            && (mirror.is_none() || group.attempt_count >= FALLBACK_ATTEMPT_COUNT)
+        {
+            return self.finish_group(group_number, Some(name));
+        }
         if segment.submissions.iter().all(Option::is_none)
             || (group.attempt_count >= FALLBACK_ATTEMPT_COUNT && self.budget.admit_fallback(now, group.byte_count))
         {
@@ -197,7 +223,9 @@ impl SegmentWriter {
             return;
         }
         // No later PUT carries these values, so the slowest tenth is hedged unless the store has no tail.
-        let hedge_delay = self.put_latency.get_high().max(self.put_latency.get_typical() * 3 / 2).max(MIN_HEDGE_DELAY);
+        let latencies = [&self.put_latency].into_iter().chain(mirror.map(|_| &self.mirror_put_latency));
+        let hedge_delays = latencies.map(|latency| latency.get_high().max(latency.get_typical() * 3 / 2));
+        let hedge_delay = hedge_delays.fold(MIN_HEDGE_DELAY, Ord::max);
         let timeout = hedge_delay + get_transfer_time(segment.object.len());
         group.retry.start_hedged_attempt(now, timeout);
         effects.wake_at(group.retry.due_at);
@@ -206,9 +234,15 @@ impl SegmentWriter {
         let time = Timestamp(self.log_time.0.saturating_sub(SEGMENT_LIFETIME_MS.saturating_sub(policy.lifetime_ms)));
         let name = SegmentName::new(time, self.node_id, self.last_number);
         let (chunks, condition) = (vec![segment.object.clone()], PutCondition::Overwrite);
-        let tag = SegmentTag { group_number, attempt_count: group.attempt_count, name, sent_at: now };
+        let tag = SegmentTag { group_number, attempt_count: group.attempt_count, name, mirror_id: None, sent_at: now };
         let request = StoreRequest::Put { name: ObjectName::Segment(name), chunks, condition };
         effects.start_store_request(Operation::WriteSegment(tag), request);
+        if let Some(setting) = mirror.cloned() {
+            let tag = SegmentTag { mirror_id: Some(setting.mirror_id), ..tag };
+            let (operation_id, object) =
+                (effects.start_operation(Operation::WriteSegment(tag)), segment.object.clone());
+            effects.push(Output::Mirror(MirrorOutput::PutSegment { setting, operation_id, name, object }));
+        }
         if is_planted(PlantedBug::ForwardBeforeSegmentPut) {
             self.finish_group(group_number, Some(name));
         }
@@ -219,14 +253,22 @@ impl SegmentWriter {
     }
 
     pub fn handle_response(&mut self, now: Instant, tag: SegmentTag, response: &StoreResponse) {
-        self.put_count -= 1;
-        if *response == StoreResponse::Done {
-            self.put_latency.record_sample(now - tag.sent_at);
-            self.finish_group(tag.group_number, Some(tag.name));
-        } else if let Some(group) = self.groups.get_mut(&tag.group_number)
-            && group.attempt_count == tag.attempt_count
+        let (is_own_bucket, has_landed) = (tag.mirror_id.is_none(), *response == StoreResponse::Done);
+        self.put_count -= usize::from(is_own_bucket);
+        if has_landed {
+            let latency = if is_own_bucket { &mut self.put_latency } else { &mut self.mirror_put_latency };
+            latency.record_sample(now - tag.sent_at);
+        }
+        let Some(group) = self.groups.get_mut(&tag.group_number) else { return };
+        if !has_landed {
+            if group.attempt_count == tag.attempt_count {
+                group.retry.record_failure(now);
+            }
+        } else if (is_own_bucket && !self.is_mirror_awaited) || group.landed.iter().any(|other| other.name == tag.name)
         {
-            group.retry.record_failure(now);
+            self.finish_group(tag.group_number, Some(tag.name));
+        } else {
+            group.landed.push(tag);
         }
     }
 

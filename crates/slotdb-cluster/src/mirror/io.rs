@@ -1,10 +1,14 @@
 //! What a node of a primary asks of its driver for the mirror, whose bucket only the driver can reach.
+use bytes::Bytes;
 use slotdb_format::ids::{DatabaseId, Position};
 use slotdb_format::log::{DatabaseSeal, LogCursor, SealedBatch};
 use slotdb_format::model::MirrorSetting;
+use slotdb_format::segment::SegmentName;
 use slotdb_format::stored::witness::{WitnessLocation, WitnessReading};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::MirrorProgress;
+
+use crate::OperationId;
 
 pub enum MirrorOutput {
     /// Answer it with [`MirrorInput::Witness`].
@@ -30,6 +34,15 @@ pub enum MirrorOutput {
     Probe {
         sent_at: Instant,
     },
+    /// Store a segment in the mirror, in one attempt. Answer it with [`crate::Input::Store`].
+    PutSegment {
+        setting: MirrorSetting,
+        operation_id: OperationId,
+        name: SegmentName,
+        object: Bytes,
+    },
+    /// The mirror of the running copy task has this segment.
+    AddSegment(SegmentName),
     /// The databases whose clients this node serves besides those of its own.
     AcceptDatabases(Vec<DatabaseId>),
     StopCopy,

@@ -1,9 +1,10 @@
 //! What a node of a primary knows of its mirror. Every node reads the witness, and the leader runs the copy.
 use std::collections::BTreeMap;
 
-use slotdb_format::ids::Position;
+use slotdb_format::ids::{DatabaseId, Position};
 use slotdb_format::log::SealedBatch;
 use slotdb_format::model::{MirrorSetting, PrimaryStatus};
+use slotdb_format::segment::SegmentName;
 use slotdb_format::stored::lease::RENEWAL_INTERVAL;
 use slotdb_format::stored::witness::{WitnessLocation, WitnessReading, WitnessStatus};
 use slotdb_format::time::{Instant, Timestamp};
@@ -198,6 +199,13 @@ impl MirrorLink {
         if let Some(last) = batches.last() {
             *queued_position = last.get_head().position;
             effects.push(Output::Mirror(MirrorOutput::Copy { batches, sent_at: now }));
+        }
+    }
+
+    /// A PUT of the segment `name` to `mirror_id` has landed.
+    pub fn record_segment(&self, mirror_id: DatabaseId, name: SegmentName, effects: &mut Effects) {
+        if mirror_id == self.setting.mirror_id && self.queued_position.is_some() {
+            effects.push(Output::Mirror(MirrorOutput::AddSegment(name)));
         }
     }
 

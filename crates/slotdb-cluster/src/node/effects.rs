@@ -60,7 +60,7 @@ impl Effects {
         OperationId(self.last_id)
     }
 
-    fn start_operation(&mut self, operation: Operation) -> OperationId {
+    pub fn start_operation(&mut self, operation: Operation) -> OperationId {
         let operation_id = self.allocate_operation_id();
         self.operations.insert(operation_id, operation);
         operation_id

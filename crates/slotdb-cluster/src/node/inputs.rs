@@ -244,6 +244,7 @@ impl Node {
             (Operation::ReadLog(tag), _) => self.replica.reader.handle_response(instant, tag, response)?,
             (Operation::WriteInbox(tag), _) => self.ingress.handle_inbox_response(instant, tag, &response),
             (Operation::WriteSegment(tag), _) => {
+                self.report_mirrored_segment(tag, &response);
                 self.ingress.get_segment_writer().handle_response(instant, tag, &response)
             }
             (Operation::ReadAbortList(tag), _) => self.ingress.abort_list.handle_response(instant, tag, response)?,

@@ -6,11 +6,13 @@ use slotdb_format::ids::{ConnectionId, DatabaseId};
 use slotdb_format::log::{DatabaseSeal, EpochMode};
 use slotdb_format::model::{Consistency, MirrorMode, MirrorStatus, Operation, Query, ReadRequest};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::store::StoreResponse;
 use slotdb_format::stored::witness::{WitnessReading, WitnessStatus};
 use slotdb_format::time::{Instant, Now};
 use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal};
 
 use super::Role;
+use super::operation::SegmentTag;
 use crate::follower::Follower;
 use crate::mirror::clearance::Clearance;
 use crate::mirror::follower::MirrorFollower;
@@ -143,6 +145,19 @@ impl Node {
         }
     }
 
+    /// Tells the leader of a segment that has landed in a mirror. Without that message, the leader copies the values.
+    pub(super) fn report_mirrored_segment(&mut self, tag: SegmentTag, response: &StoreResponse) {
+        let has_landed = *response == StoreResponse::Done || is_planted(PlantedBug::FailedSegmentPutCountsAsMirrored);
+        let Some(mirror_id) = tag.mirror_id.filter(|_| has_landed) else { return };
+        match (&self.role, &self.mirroring.link) {
+            (Role::Leader(_), Some(link)) => link.record_segment(mirror_id, tag.name, &mut self.effects),
+            (Role::Follower(follower), _) => {
+                follower.send_to_leader(PeerMessage::SegmentMirrored { mirror_id, name: tag.name }, &mut self.effects)
+            }
+            _ => {}
+        }
+    }
+
     /// Call it when the role ends.
     pub(super) fn stop_mirror_copy(&mut self) {
         if is_planted(PlantedBug::MirrorCopyIgnoresView) && self.mirroring.seal.is_some() {
@@ -195,6 +210,9 @@ impl Node {
                     self.effects.send(link, mirror.create_report(times, mirroring.clearance.get_cleared_time()));
                     mirror.add_subscriber(link, times);
                 }
+            }
+            &Input::Peer { message: PeerMessage::SegmentMirrored { mirror_id, name }, .. } => {
+                mirroring.link.iter().for_each(|link| link.record_segment(mirror_id, name, &mut self.effects))
             }
             Input::Peer { message: PeerMessage::MirrorProgress { cleared_at, progress }, .. } => {
                 if let Some(link) = mirroring.link.as_mut().filter(|link| link.setting.mirror_id == progress.mirror_id)

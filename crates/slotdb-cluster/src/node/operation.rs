@@ -81,6 +81,8 @@ pub(crate) struct SegmentTag {
     /// Includes this attempt.
     pub attempt_count: u32,
     pub name: SegmentName,
+    /// `None` for the PUT to the primary's own bucket.
+    pub mirror_id: Option<slotdb_format::ids::DatabaseId>,
     pub sent_at: Instant,
 }
 

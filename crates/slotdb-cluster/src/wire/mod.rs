@@ -161,6 +161,11 @@ pub enum PeerMessage {
     RequestLeadership,
     /// Precedes `LogTime` while the leader has one. A follower that was behind has not found it in the lease.
     InheritedPeriod(Box<InheritedPeriod>),
+    /// For the leader. The sender's PUT of this segment to that mirror has landed.
+    SegmentMirrored {
+        mirror_id: slotdb_format::ids::DatabaseId,
+        name: slotdb_format::segment::SegmentName,
+    },
 }
 
 /// A period for which an earlier leader at cluster version 4 has stored no reading. Until `time-lags` has it, its only

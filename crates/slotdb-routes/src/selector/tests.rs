@@ -1,4 +1,4 @@
-use slotdb_format::store_proxy::{ProxyOperation, ProxyRequest};
+use slotdb_format::store_proxy::{BucketId, ProxyOperation, ProxyRequest};
 
 use super::*;
 
@@ -13,7 +13,7 @@ fn create_selector() -> RouteSelector {
 /// Runs a GET of slot `number` as the router does, and returns the number of repeats.
 fn run_read(selector: &mut RouteSelector, now: Instant, number: u64, get_outcome: fn(&Route) -> Outcome) -> usize {
     let operation = ProxyOperation::Get { path: format!("log/{number}"), range: None };
-    let request = RequestInfo::new(&ProxyRequest { bucket_id: None, is_bulk: false, operation });
+    let request = RequestInfo::new(&ProxyRequest { bucket_id: BucketId::Regional, is_bulk: false, operation });
     let (mut next_attempt, mut used_routes) = (Some(selector.start_attempt(now, &request)), Vec::new());
     while let Some(attempt) = next_attempt.take() {
         let outcome = get_outcome(&attempt.route);
@@ -46,7 +46,7 @@ fn outage_of_every_route_ends_a_detour() {
     }
     assert!(has_detour(&selector));
     let operation = ProxyOperation::Get { path: "log/20".to_owned(), range: None };
-    let request = RequestInfo::new(&ProxyRequest { bucket_id: None, is_bulk: false, operation });
+    let request = RequestInfo::new(&ProxyRequest { bucket_id: BucketId::Regional, is_bulk: false, operation });
     let attempt = selector.record_start(Instant(2_000_000), &request, Route::Direct, false);
     selector.finish_attempt(Instant(2_000_000), (&request, &attempt), Some((Outcome::Failed, Instant(2_000_000))));
     (21..70).for_each(|tenth| _ = run_read(&mut selector, Instant(tenth * 100_000), 20, |_| Outcome::Failed));
@@ -67,7 +67,7 @@ fn class_that_is_no_longer_sent_stops_counting_as_silent() {
 fn reads_that_span_a_pause_of_the_node_do_not_prevent_repeats() {
     let (mut selector, resumed_at) = (create_selector(), Instant(60_000_000));
     let operation = ProxyOperation::Get { path: "floor".to_owned(), range: None };
-    let request = RequestInfo::new(&ProxyRequest { bucket_id: None, is_bulk: false, operation });
+    let request = RequestInfo::new(&ProxyRequest { bucket_id: BucketId::Regional, is_bulk: false, operation });
     for attempt in [(); 4].map(|()| selector.start_attempt(Instant(0), &request)) {
         selector.finish_attempt(resumed_at, (&request, &attempt), Some((Outcome::Answered, resumed_at)));
     }

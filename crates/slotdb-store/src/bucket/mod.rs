@@ -24,7 +24,7 @@ mod probe_paths;
 #[cfg(test)]
 mod probe_tests;
 mod providers;
-pub(crate) mod proxy;
+mod proxy;
 pub(crate) mod rate_limits;
 mod request_kind;
 #[cfg(test)]
@@ -41,7 +41,7 @@ mod signature;
 mod slot_downloads;
 mod startup;
 mod store_clock;
-pub(crate) mod store_errors;
+mod store_errors;
 mod success;
 #[cfg(test)]
 mod test_server;

@@ -3,7 +3,7 @@
 use futures::{FutureExt, TryStreamExt};
 use slotdb_checkpoint::CheckpointBucket;
 use slotdb_emulator::Emulator;
-use slotdb_format::store_proxy::{ProxyOperation, ProxyRequest, ProxyResult};
+use slotdb_format::store_proxy::{BucketId, ProxyOperation, ProxyRequest, ProxyResult};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::test_server::{TestServer, open_bucket_with};
@@ -98,8 +98,10 @@ async fn peer_refuses_a_path_outside_the_prefix_and_a_body_above_its_limit() {
     peer.put_object(&"a".into(), vec!["12345".into()], PutCondition::Overwrite).await.unwrap();
     for (path, max_bytes, is_found) in [("a", 5, true), ("a", 4, false), ("../db/a", 5, false)] {
         let operation = ProxyOperation::Get { path: path.to_owned(), range: None };
-        let result =
-            peer.execute_for_peer(&ProxyRequest { bucket_id: None, is_bulk: true, operation }, max_bytes).await.result;
+        let result = peer
+            .execute_for_peer(&ProxyRequest { bucket_id: BucketId::Regional, is_bulk: true, operation }, max_bytes)
+            .await
+            .result;
         assert!(if is_found {
             matches!(result, ProxyResult::Found(..))
         } else {

@@ -14,9 +14,8 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetRange, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, UpdateVersion,
 };
-use slotdb_format::log::ZonalBucketId;
 use slotdb_format::store::{ObjectVersion, PutCondition};
-use slotdb_format::store_proxy::{ProxyOperation, ProxyRequest, ProxyResponse, ProxyResult};
+use slotdb_format::store_proxy::{BucketId, ProxyOperation, ProxyRequest, ProxyResponse, ProxyResult};
 use slotdb_format::time::{Instant, StoreClockSample};
 use slotdb_routes::{Attempt, Outcome, RequestInfo, Route, RouteClock, Router};
 
@@ -24,7 +23,7 @@ use super::direct_store::{DirectStore, Response, create_error, from_metadata};
 use super::page_source::Page;
 use super::probe_paths::PROBE_DIRECTORY;
 use super::store_clock::StoreClock;
-use super::store_errors::{ThrottledAtPeer, create_failure, is_throttled};
+use super::store_errors::{ThrottledAtPeer, is_throttled};
 use crate::read_monotonic_clock;
 
 type ForwardRequest = dyn Fn(&str, ProxyRequest) -> BoxFuture<'static, Result<ProxyResponse, String>> + Send + Sync;
@@ -64,7 +63,7 @@ impl RouteClock for MachineClock {
 pub(super) struct RoutedStore {
     pub direct: DirectStore,
     pub routes: StoreRoutes,
-    pub bucket_id: Option<ZonalBucketId>,
+    pub bucket_id: BucketId,
     pub is_bulk: bool,
     pub clock: StoreClock,
     /// The longest wait for a peer, apart from the transfer.
@@ -112,7 +111,8 @@ impl RoutedStore {
         let response = tokio::time::timeout(timeout, (self.routes.forward_request)(address, request.clone())).await;
         // The peer may be waiting for the store, so this does not count as unreachable.
         let message = format!("no response within {} ms", timeout.as_millis());
-        let ProxyResponse { result, store_time } = response.unwrap_or_else(|_| Ok(create_failure(message)))?;
+        let ProxyResponse { result, store_time } =
+            response.unwrap_or_else(|_| Ok(ProxyResponse::new_failure(message)))?;
         if let Some(store_time) = store_time {
             self.clock.record_sample(StoreClockSample { sent_at, answered_at: read_monotonic_clock(), store_time });
         }

@@ -5,7 +5,6 @@ use std::error::Error as StdError;
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, RetryError};
-use slotdb_format::store_proxy::{ProxyResponse, ProxyResult};
 
 use super::responses::find_element_text;
 
@@ -60,8 +59,4 @@ pub(super) fn find_error_code(error: &Error) -> Option<&str> {
 
 fn find_source<T: StdError + 'static>(error: &Error) -> Option<&T> {
     std::iter::successors(error.source(), |&error| error.source()).find_map(|error| error.downcast_ref())
-}
-
-pub(crate) fn create_failure(cause: impl ToString) -> ProxyResponse {
-    ProxyResponse { result: ProxyResult::Failed { message: cause.to_string(), is_throttled: false }, store_time: None }
 }

@@ -13,13 +13,12 @@ use parking_lot::Mutex;
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::log::ZonalBucketId;
 use slotdb_format::store::{PutCondition, StoreRequest, StoreResponse, ZONAL_BUCKET_DIRECTORY};
-use slotdb_format::store_proxy::{ProxyOperation, ProxyRequest, ProxyResponse};
+use slotdb_format::store_proxy::{BucketId, ProxyOperation, ProxyRequest, ProxyResponse};
 use slotdb_log::ZonalPolicy;
 use tokio::sync::OnceCell;
 
 use super::client::ZonalClient;
 use super::options::ZonalOptions;
-use crate::bucket::store_errors::create_failure;
 use crate::bucket::{Bucket, BucketError, retry_request};
 
 /// Once two buckets have answered their probes, a starting node waits this fraction of a request timeout for the third.
@@ -67,8 +66,10 @@ impl ZonalBuckets {
 
     /// Makes one direct attempt for another node. A body may have `max_bytes`.
     pub async fn execute_for_peer(&self, request: &ProxyRequest, max_bytes: u64) -> ProxyResponse {
-        let Some(bucket_id) = request.bucket_id else {
-            return self.regional.execute_for_peer(request, max_bytes).await;
+        let bucket_id = match request.bucket_id {
+            BucketId::Regional => return self.regional.execute_for_peer(request, max_bytes).await,
+            BucketId::Zonal(bucket_id) => bucket_id,
+            BucketId::Mirror(mirror_id) => return ProxyResponse::new_failure(format!("mirror {mirror_id} is unknown")),
         };
         let response = async {
             let client = self.resolve_client(bucket_id).await?;
@@ -77,7 +78,7 @@ impl ZonalBuckets {
             }
             Ok::<_, BucketError>(client.bucket.execute_for_peer(request, max_bytes).await)
         };
-        response.await.unwrap_or_else(create_failure)
+        response.await.unwrap_or_else(ProxyResponse::new_failure)
     }
 
     pub(crate) async fn resolve_bucket(&self, bucket_id: ZonalBucketId) -> Result<Bucket, BucketError> {

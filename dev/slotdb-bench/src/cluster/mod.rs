@@ -26,8 +26,9 @@ pub const BUCKET_URL: &str = "s3://bench/database";
 pub const BUCKET_PREFIX: &str = "database";
 /// The nodes commit to these if the storage profile has zonal buckets.
 pub const ZONAL_BUCKETS: [&str; 3] = ["bench--az1--x-s3", "bench--az2--x-s3", "bench--az3--x-s3"];
-/// The bucket of `--mirror`, and the round trip to it from every process.
+/// The buckets of `--mirror`, and the round trip to them from every process.
 pub const MIRROR_BUCKET: &str = "bench-mirror";
+pub const WITNESS_BUCKET: &str = "bench-witness";
 const MIRROR_ROUND_TRIP_MS: u32 = 20;
 /// The access key id of the benchmark's own reads, which must not use up the store's request limits.
 pub const OWN_CLIENT_NAME: &str = "bench";
@@ -72,7 +73,9 @@ impl Cluster {
         command.args(["emulator", "--listen", "127.0.0.1:0", "--seed", &options.seed.to_string()]);
         command.args(["--storage-profile", &options.storage_profile.to_string()]);
         command.args(["--unlimited-client", OWN_CLIENT_NAME]);
-        command.args(["--round-trip-ms", &format!("{MIRROR_BUCKET}={MIRROR_ROUND_TRIP_MS}")]);
+        for bucket in [MIRROR_BUCKET, WITNESS_BUCKET] {
+            command.args(["--round-trip-ms", &format!("{bucket}={MIRROR_ROUND_TRIP_MS}")]);
+        }
         let mut emulator_process = ChildProcess::spawn("the emulator".to_owned(), command)?;
         let endpoint = emulator_process.wait_for_line("listening on ", WAIT_TIMEOUT).await?;
         let process_links = ProcessLinks::default();

@@ -290,6 +290,9 @@ impl Run<'_> {
             sample_resources(cluster, self.bucket, &worker_ids, schedule.measure_start, schedule.end),
             self.progress.follow_load(cluster, schedule).map(Ok),
         )?;
+        if let Some(mirror) = self.mirror {
+            mirror.disable_failover(args.fault).await?;
+        }
         cluster.kill_nodes().await?;
         fleet.kill_all().await?;
         Ok(LoadResult { idle_put_rate, resources, neighbour, mirror })

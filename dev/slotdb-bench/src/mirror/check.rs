@@ -38,6 +38,7 @@ struct SplitLog {
     /// By keyspace and the hash of the key, with the expiry.
     rows: HashMap<(KeyspaceId, u128), (RowsDigest, Option<Timestamp>)>,
     lost_positions: BTreeSet<Position>,
+    fork_time: Timestamp,
     last_lost_time: Timestamp,
 }
 
@@ -84,6 +85,7 @@ impl PromotedState {
         report: &mut Report,
     ) -> anyhow::Result<()> {
         let (Fork { fork_position, fork_time_ms, .. }, log) = (self.fork, self.split_log(archive)?);
+        let fork_time_ms = fork_time_ms.unwrap_or(log.fork_time);
         let mut add_violation =
             |description: std::fmt::Arguments<'_>| report.violations.add(ViolationKind::WrongPromotion, description);
         for (table, found) in Table::ALL.into_iter().zip(&self.digests) {
@@ -136,6 +138,9 @@ impl PromotedState {
         let mut log = SplitLog::default();
         archive.visit_batches(|batch| {
             let is_lost = batch.header.head.position > self.fork.fork_position;
+            if !is_lost {
+                log.fork_time = batch.header.head.time;
+            }
             batch.catalog_effects.iter().filter(|_| !is_lost).for_each(|effect| log.catalog.apply_effect(effect));
             batch.visit_entries(|position, intent_id, body| {
                 if is_lost && intent_id.is_some() {

@@ -9,12 +9,15 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use slotdb::model::MirrorStatus;
 use slotdb::{Database, Position, Route, TableOptions, Timestamp};
 use slotdb_emulator::{Fault, FaultKind};
 use slotdb_testkit::{create_command, get_running_binary, set_credentials};
 
 pub use self::check::PromotedState;
-use crate::cluster::{BUCKET_PREFIX, BUCKET_URL, Cluster, ClusterOptions, MIRROR_BUCKET, Node, ProcessLinks};
+use crate::cluster::{
+    BUCKET_PREFIX, BUCKET_URL, Cluster, ClusterOptions, MIRROR_BUCKET, Node, ProcessLinks, WITNESS_BUCKET, wait_until,
+};
 use crate::faults::FaultName;
 use crate::history::{Clock, Schedule, UnixMicros};
 use crate::report::{Distribution, Report};
@@ -33,6 +36,8 @@ const MAX_STOP_DELAY: Duration = Duration::from_secs(2);
 pub enum MirrorMode {
     Async,
     Sync,
+    /// As sync, with a witness in a third bucket. The mirror's nodes promote it.
+    Automatic,
 }
 
 pub struct Mirror<'a> {
@@ -45,14 +50,16 @@ pub struct Mirror<'a> {
 #[derive(Clone, Copy, Deserialize)]
 struct Fork {
     fork_position: Position,
-    fork_time_ms: Timestamp,
+    /// `None` if an earlier promoter has finished.
+    fork_time_ms: Option<Timestamp>,
     start_position: Position,
 }
 
 pub struct Promotion {
     fork: Fork,
+    /// From the fault until the command has returned, or the mirror has promoted itself.
     command_duration: Duration,
-    /// From the start of the command until the first commit of the promoted database.
+    /// From the fault until the first commit of the promoted database.
     resume_duration: Duration,
     /// The old primary may acknowledge no write that starts later.
     stopped_at: UnixMicros,
@@ -80,11 +87,16 @@ impl<'a> Mirror<'a> {
     ) -> anyhow::Result<Self> {
         let (mut mirror, url) = (Self { cluster, mode, nodes: Vec::new() }, get_mirror_url());
         let addresses = cluster.get_addresses().join(",");
-        mirror.run_command::<serde_json::Value>(BUCKET_URL, &["mirror", "add", &url, "--nodes", &addresses]).await?;
-        if mode == MirrorMode::Sync {
-            mirror
-                .run_json_command::<serde_json::Value>(&["mirror", "set", "--mode", "sync", "--nodes", &addresses])
-                .await?;
+        let witness_url = format!("s3://{WITNESS_BUCKET}/{BUCKET_PREFIX}");
+        let mut arguments = vec!["mirror", "add", &url, "--nodes", &addresses];
+        if mode == MirrorMode::Automatic {
+            arguments.extend(["--witness", &witness_url]);
+        }
+        mirror.run_command::<serde_json::Value>(BUCKET_URL, &arguments).await?;
+        match mode {
+            MirrorMode::Async => {}
+            MirrorMode::Sync => mirror.set_mode("sync").await?,
+            MirrorMode::Automatic => mirror.set_mode("automatic").await?,
         }
         let (endpoint, options) =
             (cluster.emulator.get_endpoint(), ClusterOptions { link_mbit: None, ..options.clone() });
@@ -98,6 +110,19 @@ impl<'a> Mirror<'a> {
         Ok(mirror)
     }
 
+    async fn set_mode(&self, mode: &str) -> anyhow::Result<()> {
+        let arguments = ["mirror", "set", "--mode", mode, "--nodes", &self.cluster.get_addresses().join(",")];
+        self.run_json_command::<serde_json::Value>(&arguments).await.map(drop)
+    }
+
+    /// Call it before the nodes are stopped. It fails if the mirror has promoted itself although no region was lost.
+    pub async fn disable_failover(&self, fault: FaultName) -> anyhow::Result<()> {
+        if self.mode != MirrorMode::Automatic || fault.promotes_mirror() {
+            return Ok(());
+        }
+        self.set_mode("sync").await.context("the primary has not survived the run")
+    }
+
     /// Returns the lines of the command's output.
     async fn run_command<T: DeserializeOwned>(&self, bucket_url: &str, arguments: &[&str]) -> anyhow::Result<Vec<T>> {
         let endpoint = self.cluster.emulator.get_endpoint();
@@ -106,7 +131,7 @@ impl<'a> Mirror<'a> {
 
     async fn promote_mirror(&self) -> anyhow::Result<Fork> {
         let arguments: &[&str] =
-            if self.mode == MirrorMode::Sync { &["promote"] } else { &["promote", "--accept-loss"] };
+            if self.mode != MirrorMode::Async { &["promote"] } else { &["promote", "--accept-loss"] };
         self.run_command(&get_mirror_url(), arguments).await?.pop().context("promote has no output")
     }
 
@@ -138,7 +163,7 @@ impl<'a> Mirror<'a> {
             if fault.promotes_mirror() { self.lose_region(fault).await.map(Some) } else { Ok(None) }
         };
         let (result, promotion) = tokio::try_join!(self.measure_lag(schedule, end), promote)?;
-        Ok(MirrorResult { promotion, is_synchronous: self.mode == MirrorMode::Sync, ..result })
+        Ok(MirrorResult { promotion, is_synchronous: self.mode != MirrorMode::Async, ..result })
     }
 
     /// A sample is the time for which `wait_until_mirrored` waits for a node's present position. The waits go on until the
@@ -172,20 +197,30 @@ impl<'a> Mirror<'a> {
         if fault == FaultName::RegionLoss {
             cluster.kill_nodes().await?;
         }
-        for node in &cluster.nodes {
-            cluster
-                .emulator
-                .add_fault(Fault::new(FaultKind::Hang).with_bucket(MIRROR_BUCKET).with_client(&node.name))
-                .await?;
+        // A primary that reached the third bucket would stop waiting for its mirror, and prevent the promotion.
+        for bucket in [WITNESS_BUCKET, MIRROR_BUCKET] {
+            for node in &cluster.nodes {
+                let fault = Fault::new(FaultKind::Hang).with_bucket(bucket).with_client(&node.name);
+                cluster.emulator.add_fault(fault).await?;
+            }
         }
         let started_at = clock.now();
-        let fork = self.promote_mirror().await?;
+        let fork = match self.mode {
+            MirrorMode::Automatic => {
+                let is_promoted =
+                    async || Ok((database.get_mirror_status().await? == MirrorStatus::Absent).then_some(()));
+                wait_until("the mirror's nodes have promoted it", is_promoted).await.map(|()| None)?
+            }
+            _ => Some(self.promote_mirror().await?),
+        };
         let command_duration = clock.now() - started_at;
         database
             .create_table("promoted", TableOptions::default())
             .await
             .context("the promoted database accepts no write")?;
         let resume_duration = clock.now() - started_at;
+        // After a promotion, the command only prints the fork.
+        let fork = if let Some(fork) = fork { fork } else { self.promote_mirror().await? };
         if fault == FaultName::RegionLoss {
             try_join_all(cluster.nodes.iter().map(Node::start)).await?;
         }
@@ -193,7 +228,7 @@ impl<'a> Mirror<'a> {
         cluster.emulator.clear_faults().await?;
         let stopped_at = match (fault, self.mode) {
             (FaultName::RegionLoss, _) => started_at,
-            (_, MirrorMode::Sync) => started_at + command_duration,
+            (_, MirrorMode::Sync | MirrorMode::Automatic) => started_at + command_duration,
             (_, MirrorMode::Async) => clock.now() + MAX_STOP_DELAY,
         };
         Ok(Promotion { fork, command_duration, resume_duration, stopped_at })

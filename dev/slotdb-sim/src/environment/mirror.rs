@@ -40,6 +40,11 @@ impl Command {
         self.is_for_mirror() || self.get_path() == Some(THIRD_WITNESS_PATH)
     }
 
+    /// Whether a node of the primary sends it to either witness. Such a request has no routes.
+    pub fn is_for_witness(&self) -> bool {
+        self.is_remote() && self.get_path().is_some_and(|path| path.ends_with("/witness"))
+    }
+
     pub fn is_for_mirror(&self) -> bool {
         self.get_path().and_then(split_mirror_path).is_some()
     }

@@ -5,12 +5,14 @@ use bytes::Bytes;
 use slotdb_checkpoint::{CheckpointRecord, StorageError, get_checkpoint_path};
 use slotdb_cluster::Output;
 use slotdb_format::ids::{ConnectionId, EpochId, IntentId, Position, SlotNumber};
-use slotdb_format::log::{EncodedBatch, EpochMode, Floor, LogHead, Slot};
+use slotdb_format::log::{CommittedBatch, EncodedBatch, EpochMode, Floor, LogHead, Slot};
 use slotdb_format::model::{MirrorMode, MirrorSetting, MirrorStatus, Query, ReadResponse};
+use slotdb_format::segment::SegmentName;
 use slotdb_format::store::ObjectName;
 use slotdb_format::stored::witness::{Witness, WitnessLocation, WitnessStatus};
 use slotdb_format::wire::ClientResponse;
 
+use super::segments::read_value;
 use super::{CheckResult, CommittedLog, Oracle, fail, parse_slot_number, require};
 use crate::environment::{Bucket, join_mirror_path};
 use crate::process::OperatorCommand;
@@ -27,6 +29,10 @@ pub struct MirrorModel {
     /// The first object under each slot number.
     slots: BTreeMap<SlotNumber, Bytes>,
     claim_modes: BTreeMap<EpochId, EpochMode>,
+    /// Every segment that has ever landed in the mirror.
+    segments: BTreeMap<SegmentName, MirroredSegment>,
+    /// In the mirror's slots.
+    pub reference_count: usize,
     /// For each [`WitnessLocation`].
     pub witness_statuses: [Option<WitnessStatus>; 2],
     pub has_third_witness: bool,
@@ -51,6 +57,14 @@ pub struct MirrorModel {
     /// Those of the mirror's nodes.
     pub responses: Vec<ClientResponse>,
     pub command_results: Vec<(OperatorCommand, Result<(), StorageError>)>,
+}
+
+#[derive(Debug)]
+struct MirroredSegment {
+    object: Bytes,
+    is_deleted: bool,
+    /// The ends of the copied batches that reference it.
+    positions: BTreeSet<Position>,
 }
 
 impl MirrorModel {
@@ -117,6 +131,10 @@ impl MirrorModel {
             fail!(Durability, "the mirror's checkpoint {number} is missing or undecodable");
         };
         let cursor = record.cursor;
+        let finished_position = record.history.purge.finished_position;
+        if finished_position > self.newest_checkpoint.history.purge.finished_position {
+            self.check_purged_segments(finished_position)?;
+        }
         self.newest_checkpoint = record;
         let copied_log = self.copied_log.get_or_insert_with(|| CommittedLog::from_cursor(&cursor));
         match (cursor.get_role().mode, &self.promoted_log) {
@@ -138,6 +156,50 @@ impl MirrorModel {
             (_, None) => copied_log.check_cursor(&cursor)?,
         }
         self.check_tables(bucket)
+    }
+
+    /// `object` is `None` for a deletion.
+    fn record_segment(&mut self, name: SegmentName, object: Option<Bytes>) -> CheckResult {
+        let is_deleted = object.is_none();
+        if let Some(object) = object {
+            self.segments.entry(name).or_insert(MirroredSegment { object, is_deleted, positions: BTreeSet::new() });
+        }
+        self.segments.entry(name).and_modify(|segment| segment.is_deleted = is_deleted);
+        self.check_segment(name)
+    }
+
+    /// The log between the floor and the fork needs its segments. A late slot may have batches on either side of that.
+    fn check_segment(&self, name: SegmentName) -> CheckResult {
+        let floor_position = self.newest_checkpoint.history.floor_cursor.head.position;
+        let needed = floor_position.next()..=self.fork_position.unwrap_or(Position(u64::MAX));
+        let deleted = self.segments.get(&name).filter(|segment| segment.is_deleted);
+        let position = deleted.and_then(|segment| segment.positions.iter().find(|position| needed.contains(position)));
+        require!(position.is_none(), Durability, "the mirror's {name} is deleted, but is referenced at {position:?}");
+        Ok(())
+    }
+
+    /// Replaces the references of `copy` by the values that the mirror's own segments have.
+    fn inline_copy(&mut self, copy: CommittedBatch) -> CheckResult<CommittedBatch> {
+        let (position, mut values) = (copy.get_head().position, Vec::new());
+        for reference in copy.batch.entries.iter_references() {
+            let Some(segment) = self.segments.get_mut(&reference.segment) else {
+                fail!(MirrorPrefix, "the mirror's batch at {position} has {reference:?}, whose segment it lacks");
+            };
+            segment.positions.insert(position);
+            values.push(read_value(&segment.object, reference)?);
+            self.check_segment(reference.segment)?;
+        }
+        self.reference_count += values.len();
+        Ok(copy.inline_values(&mut values.into_iter()))
+    }
+
+    /// The mirror has just finished the purge at `position`.
+    fn check_purged_segments(&self, position: Position) -> CheckResult {
+        for (name, MirroredSegment { is_deleted, positions, .. }) in &self.segments {
+            let is_purged = positions.first().is_some_and(|first| *first <= position.min(self.get_kept_position()));
+            require!(*is_deleted || !is_purged, Erasure, "the mirror's purge at {position} has left {name}");
+        }
+        Ok(())
     }
 
     fn check_tables(&self, bucket: &Bucket) -> CheckResult {
@@ -200,6 +262,9 @@ impl Oracle {
                 copies.try_for_each(|batch| self.check_copy(batch))?;
                 self.mirror.record_slot(slot_number, &bytes)
             }
+            (None, object) if let Some(name) = SegmentName::parse_path(path) => {
+                self.mirror.record_segment(name, object)
+            }
             (None, Some(bytes)) if path == ObjectName::Witness.to_string() => {
                 self.mirror.check_witness(WitnessLocation::Mirror, &bytes)
             }
@@ -217,6 +282,7 @@ impl Oracle {
         let Ok(original) = index.map(|index| self.batches[index].copy_after(header.previous_position)) else {
             fail!(MirrorPrefix, "the mirror has {header:?}, which the primary has not committed");
         };
+        let copy = self.mirror.inline_copy(CommittedBatch::from(&copy))?;
         let is_equal =
             original.batch.time == copy.batch.time && original.batch.iter_entries().eq(copy.batch.iter_entries());
         require!(is_equal, MirrorPrefix, "the mirror's {header:?} differs from the primary's {:?}", original.header);

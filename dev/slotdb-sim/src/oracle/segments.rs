@@ -6,7 +6,8 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use slotdb_format::ids::Position;
 use slotdb_format::log::CommittedBatch;
-use slotdb_format::segment::{SegmentName, decode_block};
+use slotdb_format::model::Value;
+use slotdb_format::segment::{SegmentName, ValueReference, decode_block};
 
 use super::{CheckResult, Oracle, fail, require};
 
@@ -19,6 +20,15 @@ struct Segment {
     object: Bytes,
     /// The ends of the first and the last committed batch that reference it.
     positions: Option<RangeInclusive<Position>>,
+}
+
+pub(super) fn read_value(object: &Bytes, reference: ValueReference) -> CheckResult<Value> {
+    let block = reference.location.block;
+    let stored = object.get(block.offset as usize..(block.offset + block.length) as usize);
+    match decode_block(stored.unwrap_or_default(), block).and_then(|decoded| reference.location.get_value(&decoded)) {
+        Ok(value) => Ok(value),
+        Err(error) => fail!(Durability, "{reference:?} cannot be read: {error}"),
+    }
 }
 
 impl Oracle {
@@ -51,19 +61,14 @@ impl Oracle {
     pub(super) fn inline_batch(&mut self, batch: CommittedBatch) -> CheckResult<CommittedBatch> {
         let (head, mut values) = (batch.get_head(), Vec::new());
         for reference in batch.batch.entries.iter_references() {
-            let (name, block) = (reference.segment, reference.location.block);
+            let name = reference.segment;
             let Some(segment) = self.segments.0.get_mut(&name) else {
                 fail!(Durability, "the batch that ends at {head:?} references {name}, which is not in the bucket");
             };
             require!(head.time <= name.get_expiry(), Durability, "{head:?} references the expired {name}");
             let first_position = segment.positions.as_ref().map_or(head.position, |positions| *positions.start());
             segment.positions = Some(first_position..=head.position);
-            let stored = segment.object.get(block.offset as usize..(block.offset + block.length) as usize);
-            let decoded = decode_block(stored.unwrap_or_default(), block);
-            match decoded.and_then(|decoded| reference.location.get_value(&decoded)) {
-                Ok(value) => values.push(value),
-                Err(error) => fail!(Durability, "{reference:?} at {head:?} cannot be read: {error}"),
-            }
+            values.push(read_value(&segment.object, reference)?);
         }
         self.statistics.reference_count += values.len() as u64;
         Ok(batch.inline_values(&mut values.into_iter()))

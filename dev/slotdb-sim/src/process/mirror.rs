@@ -5,13 +5,14 @@ use slotdb_checkpoint::{Engine, StorageError};
 use slotdb_cluster::{Input, MirrorInput, MirrorOutput};
 use slotdb_format::ids::{DatabaseId, NodeId};
 use slotdb_format::model::MirrorSetting;
+use slotdb_format::store::PutCondition;
 use slotdb_format::stored::witness::WitnessLocation;
 use slotdb_lsm::compaction::{TreeConfig, TreeWriter};
 use slotdb_mirror::{BatchQueue, CopyTask, Promoter, check_witness, detach_mirror, revoke_settings, run_copy};
 
 use super::Context;
 use super::tasks::{TaskResult, Tasks};
-use crate::environment::Random;
+use crate::environment::{Command, Random};
 use crate::oracle::MirrorModel;
 
 pub const PRIMARY_ID: DatabaseId = DatabaseId(1);
@@ -82,6 +83,12 @@ impl MirrorTasks {
                 tasks.start_task(command.map(move |_| to_result(MirrorInput::PromotionEnded)))
             }
             MirrorOutput::Probe { sent_at } => self.get_queue().request_probe(sent_at),
+            MirrorOutput::PutSegment { operation_id, name, object, .. } => {
+                let command =
+                    Command::Put { path: name.to_string(), bytes: object, condition: PutCondition::Overwrite };
+                tasks.store_routes.start_node_request(operation_id, command.redirect_to_mirror())
+            }
+            MirrorOutput::AddSegment(name) => self.get_queue().add_mirrored_segment(name),
             // The seal needs a runtime, so only real processes write it. A restarted node reads the witness again.
             MirrorOutput::StopCopy | MirrorOutput::SealLog(_) | MirrorOutput::AcceptDatabases(_) => {}
         }

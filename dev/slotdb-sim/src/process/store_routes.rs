@@ -16,7 +16,7 @@ use slotdb_checkpoint::ListedObject;
 use slotdb_cluster::wire::requests::{PeerClient, PeerRequest, PeerResponse};
 use slotdb_cluster::{Input, Node, OperationId};
 use slotdb_format::store::{PutCondition, StoredObject};
-use slotdb_format::store_proxy::{ObjectMetadata, ProxyOperation, ProxyRequest, ProxyResponse, ProxyResult};
+use slotdb_format::store_proxy::{BucketId, ObjectMetadata, ProxyOperation, ProxyRequest, ProxyResponse, ProxyResult};
 use slotdb_format::time::{Instant, StoreClockSample, Timestamp};
 use slotdb_history::HistoryBucket;
 use slotdb_routes::{Outcome, RequestInfo, Route, RouteClock, RouteCounts, Router};
@@ -120,11 +120,13 @@ impl StoreRoutes {
 
 impl Shared {
     async fn execute_command(&self, command: Command, is_bulk: bool) -> CommandResult {
-        let request =
-            ProxyRequest { bucket_id: command.get_zonal_bucket_id(), is_bulk, operation: to_operation(&command) };
+        let bucket_id = match command.get_zonal_bucket_id() {
+            None if command.is_for_mirror() => BucketId::Mirror(super::MIRROR_ID),
+            zonal_id => zonal_id.map_or(BucketId::Regional, BucketId::Zonal),
+        };
+        let request = ProxyRequest { bucket_id, is_bulk, operation: to_operation(&command) };
         let run_attempt = |route| self.run_attempt(route, &command, &request);
-        // A node's requests to its database's mirror have no routes.
-        if command.is_remote() {
+        if command.is_for_witness() {
             return run_attempt(Route::Direct).await.1;
         }
         self.router.execute_request(RequestInfo::new(&request), run_attempt).await.0
@@ -134,7 +136,7 @@ impl Shared {
         let sent_at = RouteClock::read_clock(&self.clock);
         let (result, store_time) = match route {
             Route::Direct => {
-                let is_retried = request.is_bulk && request.bucket_id.is_none();
+                let is_retried = request.is_bulk && !matches!(request.bucket_id, BucketId::Zonal(_));
                 let retry_policy = if is_retried { RetryPolicy::Backoff } else { RetryPolicy::SingleAttempt };
                 self.queue_attempt(command.clone(), retry_policy).await
             }

@@ -51,6 +51,8 @@ pub enum MirrorEnding {
 pub struct MirrorReport {
     pub copy_epoch_count: usize,
     pub checked_read_count: usize,
+    /// To segments, in the slots of the mirror.
+    pub reference_count: usize,
     pub is_promoted: bool,
     pub lost_entry_count: u64,
     /// The two buckets were at different stages of a purge when the promotion began.
@@ -95,10 +97,11 @@ pub fn run_mirror_scenario(seed: u64, ending: MirrorEnding) -> CheckResult<(RunR
         ending => run.check_promotion(ending)?,
     }
     let MirrorRun { simulation, report, .. } = run;
-    let copy_epoch_count = simulation.context.oracle.mirror.count_epochs();
+    let mirror = &simulation.context.oracle.mirror;
+    let (copy_epoch_count, reference_count) = (mirror.count_epochs(), mirror.reference_count);
     Ok((
         RunReport { statistics: simulation.get_statistics(), digest: simulation.hasher.digest() },
-        MirrorReport { copy_epoch_count, ..report },
+        MirrorReport { copy_epoch_count, reference_count, ..report },
     ))
 }
 
@@ -477,6 +480,8 @@ impl MirrorRun {
         self.check_promoted_database()?;
         self.simulation.run_for(REGION_OUTAGE)?;
         self.check_old_primary(ending)?;
+        // Its clients would repeat their refused resolves without a delay, for as long as the purge takes.
+        self.simulation.inject_fault(Fault::Node(Target::AllNodes, kill));
         self.wait_for_purge()
     }
 
@@ -519,10 +524,15 @@ impl MirrorRun {
         let is_promoted = |oracle: &Oracle| oracle.mirror.witness_statuses.contains(&Some(WitnessStatus::Promoted));
         self.run_for_at_most(2000)?;
         self.simulation.set_mirror_reachable(false);
-        if self.draw_integer(1) == 0 {
+        let pause = match self.draw_integer(5) {
             // The revocation then races with the promotion.
-            let fault = NodeFault::Pause(Duration::from_millis(3000 + self.draw_integer(2500)));
-            self.simulation.inject_fault(Fault::Node(Target::AllNodes, fault));
+            0..=2 => Some(Duration::from_millis(3000 + self.draw_integer(2500))),
+            // The promotion then usually precedes it.
+            3 => Some(REGION_OUTAGE),
+            _ => None,
+        };
+        if let Some(pause) = pause {
+            self.simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::Pause(pause)));
         }
         self.run_until_true("the primary stops waiting", |oracle| {
             is_promoted(oracle) || oracle.has_mirror_revision(revision + 2)

@@ -107,6 +107,12 @@ fn copy_of_references_is_caught() {
 }
 
 #[test]
+fn reference_to_a_segment_whose_put_to_the_mirror_has_failed_is_caught() {
+    let run_seed = |seed| Ok(run_mirror_scenario(seed * 5, MirrorEnding::LosslessPromotion)?.0);
+    assert_caught(PlantedBug::FailedSegmentPutCountsAsMirrored, run_seed, Property::MirrorPrefix);
+}
+
+#[test]
 fn promotion_without_the_witness_of_the_third_bucket_is_caught() {
     assert_caught(PlantedBug::PromoteWithoutThirdWitness, run_region_loss, Property::Promotion);
 }
@@ -123,6 +129,7 @@ fn synchronous_mirror_is_promoted_without_loss() {
     assert!(reports.iter().all(|report| report.is_lossless));
     assert_reached(&reports, "a return to the asynchronous mode", |report| report.mode_change_count > 3);
     assert_reached(&reports, "checked reads", |report| report.checked_read_count > 6);
+    assert_reached(&reports, "references in the mirror", |report| report.reference_count > 0);
     assert_reached(&reports, "entries that nobody has seen", |report| report.lost_entry_count > 0);
 }
 
