@@ -141,4 +141,6 @@ pub enum CloseReason {
     Failed(String),
     /// The token, certificate, protocol version or database is wrong, or the database is sealed; this node will deny a retry too.
     Denied(RefusalReason),
+    /// The database is sealed, and another address may be that of its promoted mirror. So only a denial by every node counts.
+    Replaced(RefusalReason),
 }

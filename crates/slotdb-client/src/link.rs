@@ -51,6 +51,9 @@ pub(super) struct Link {
     last_failure: Option<String>,
     /// A denial since the last successful handshake.
     denial: Option<RefusalReason>,
+    /// The latest attempts in a row that were denied, and whether any has ever ended with [`CloseReason::Replaced`].
+    denial_count: usize,
+    is_replaced: bool,
 }
 
 #[derive(Clone)]
@@ -106,6 +109,8 @@ impl Link {
             failure_count: 0,
             last_failure: None,
             denial: None,
+            denial_count: 0,
+            is_replaced: false,
         }
     }
 
@@ -271,12 +276,17 @@ impl Link {
         self.cursor = (self.cursor + 1) % self.node_order.len();
         (self.is_subscribed, self.is_watching_nodes) = (false, false);
         let was_learned = self.learned_address.take().is_some();
+        self.is_replaced |= matches!(reason, CloseReason::Replaced(_));
+        self.denial_count = match reason {
+            CloseReason::Failed(_) => 0,
+            _ => self.denial_count + usize::from(!was_learned),
+        };
         self.last_failure = Some(match reason {
             CloseReason::Failed(message) => message,
-            CloseReason::Denied(denial) if was_learned => denial.to_string(),
+            CloseReason::Denied(denial) | CloseReason::Replaced(denial) if was_learned => denial.to_string(),
             // A seal explains why the other addresses serve another database, and names it.
             CloseReason::Denied(denial) if matches!(self.denial, Some(RefusalReason::Sealed(_))) => denial.to_string(),
-            CloseReason::Denied(denial) => self.denial.insert(denial).to_string(),
+            CloseReason::Denied(denial) | CloseReason::Replaced(denial) => self.denial.insert(denial).to_string(),
         });
         // The retry delay of the refused request already limits the rate of drains.
         if was_drained {
@@ -290,7 +300,9 @@ impl Link {
         let jitter_percent = xxh3_64_with_seed(&self.seed.to_be_bytes(), self.connection_id.0) % 100;
         self.state = State::Closed { backoff_end: now + backoff + backoff * jitter_percent as u32 / 100 };
         // The round may have started before the last handshake, and so have omitted that node.
-        self.denial.take_if(|_| self.failed_handshake_count >= self.node_order.len())
+        let attempt_count =
+            self.failed_handshake_count.min(if self.is_replaced { self.denial_count } else { usize::MAX });
+        self.denial.take_if(|_| attempt_count >= self.node_order.len())
     }
 
     pub fn get_deadline(&self, needs_connection: bool) -> Instant {

@@ -581,6 +581,29 @@ async fn forward_connections(listener: tokio::net::TcpListener, address: Arc<Onc
 }
 
 #[test]
+fn client_of_both_regions_waits_for_a_silent_address_beside_the_sealed_primary() {
+    let (regions, primary) = Regions::start();
+    let runtime = &regions.east.runtime;
+    let database_id = run_client(&primary, &["status"])[0]["database_id"].as_str().map(|id| id.parse().unwrap());
+    run_client(&primary, &["mirror", "set", "--mode", "sync"]);
+    regions.run_promote().expect_exit_code(0);
+    wait_until("the primary is sealed", || put_briefly(&primary, "2").stderr.contains("sealed"));
+    let proxy = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let (addresses, mirror_address) =
+        ([primary.addresses.clone(), proxy.local_addr().unwrap().to_string()], Arc::new(OnceLock::new()));
+    runtime.spawn(forward_connections(proxy, mirror_address.clone()));
+    let options = ConnectOptions { timeout: Duration::from_secs(120), database_id, ..Default::default() };
+    let write = runtime.spawn(async move {
+        let database = Database::connect_lazily(addresses, options)?;
+        database.create_table("orders", Default::default()).await.map(drop)
+    });
+    let mirror = regions.start_mirror_node();
+    assert_eq!(scan_values(&mirror, &["seats"]), json!([10]));
+    mirror_address.set(mirror.addresses.clone()).unwrap();
+    runtime.block_on(write).unwrap().unwrap();
+}
+
+#[test]
 fn automatic_failover_survives_the_loss_of_either_region() {
     let (regions, third) = (Regions { east: Store::start(), west: Store::start() }, Store::start());
     let create_command = |own: &Store, other: &Store, url: &str, arguments: &[&str]| {

@@ -153,6 +153,21 @@ fn denial_fails_requests_only_after_every_node_was_tried() {
 }
 
 #[test]
+fn seal_of_a_replaced_database_fails_requests_only_if_every_node_denies() {
+    let mut scenario = Scenario { accepts_connections: false, ..Scenario::new() };
+    let (started, seal) = (scenario.start_request(Request::Status), RefusalReason::Sealed("promoted".into()));
+    scenario.close_connection(CloseReason::Replaced(seal.clone()));
+    scenario.close_connection(CloseReason::Replaced(seal.clone()));
+    scenario.reset_connection();
+    scenario.advance_ms(100);
+    for _ in 0..3 {
+        assert_eq!(scenario.get_result(started), None);
+        scenario.close_connection(CloseReason::Replaced(seal.clone()));
+    }
+    assert_eq!(scenario.get_result(started), Some(&Err(seal.into())));
+}
+
+#[test]
 fn refused_connections_back_off() {
     let mut scenario = Scenario { accepts_connections: false, ..Scenario::new() };
     scenario.start_request(Request::Status);

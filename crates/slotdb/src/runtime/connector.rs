@@ -31,7 +31,7 @@ pub(crate) struct Connector {
     pub(super) discovers_nodes: bool,
     pub(super) application_name: Option<String>,
     /// See [`ConnectOptions::database_id`].
-    pinned_id: Option<DatabaseId>,
+    pub(super) pinned_id: Option<DatabaseId>,
     /// `pinned_id`, or else the database that all answering addresses served before the first request was sent.
     /// Setting it takes no lock, which a fork could copy while it is held.
     database_id: OnceBox<DatabaseId>,

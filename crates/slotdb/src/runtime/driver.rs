@@ -300,6 +300,9 @@ impl Driver {
         tracing::debug!("lost the connection to {message}");
         let reason = match error {
             NetError::WrongDatabase(_) => CloseReason::Denied(RefusalReason::WrongDatabase(message)),
+            NetError::Sealed(seal) if seal.successor.is_some() && self.connector.pinned_id.is_some() => {
+                CloseReason::Replaced(RefusalReason::Sealed(message))
+            }
             NetError::Sealed(_) => CloseReason::Denied(RefusalReason::Sealed(message)),
             error if error.is_connection_limit() => CloseReason::Denied(RefusalReason::Unavailable(message.into())),
             error if error.is_permanent() => CloseReason::Denied(RefusalReason::PermissionDenied(message.into())),
