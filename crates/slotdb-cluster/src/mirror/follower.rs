@@ -51,7 +51,8 @@ impl MirrorFollower {
             && let Some(staleness) = replica.get_staleness(now)
             && self.promotion_timer.poll_promotion(now, replica.state.get_position(), now - staleness)
         {
-            effects.push(Output::Mirror(MirrorOutput::Promote(setting.clone())));
+            let known_prefix = Box::new((replica.get_cursor(), replica.state.get_catalog().clone()));
+            effects.push(Output::Mirror(MirrorOutput::Promote { setting: setting.clone(), known_prefix }));
         }
         if replica.get_cursor().get_role().mode == EpochMode::Promoting {
             // The next checkpoint is the promoter's.
