@@ -8,7 +8,7 @@ use slotdb_format::wire::{ClientResponse, EncodedSubmission, get_timeout_ms};
 use slotdb_format::writer_day::WriterDay;
 
 use super::credits::AccountedUsage;
-use super::inline_budget::SeparableValues;
+use super::inline_budget::{SegmentPolicy, SeparableValues};
 use super::segment_writer::{SegmentWriter, StoredValues};
 use super::sweep::SWEEP_INTERVAL;
 use crate::inbox::SubmissionQueue;
@@ -32,6 +32,8 @@ pub(super) enum ValuePlacement {
     Undecided {
         separable_bytes: u32,
     },
+    /// The first attempt gives the submission to the [`SegmentWriter`].
+    Separate,
     /// The [`SegmentWriter`] has the submission, and its result is forwarded.
     Storing,
     Stored(Box<StoredValues>),
@@ -154,6 +156,23 @@ impl Pending {
         }
     }
 
+    /// A fold logs the value, so past the inline budget a direct insert takes a segment and waits for its verdict.
+    /// A value that the default policy keeps inline stays direct, so that a test with every value in a segment has both paths.
+    pub fn may_fold_inline(&mut self, now: Instant, segments: &mut SegmentWriter) -> bool {
+        let min_bytes = SegmentPolicy::default().min_value_bytes;
+        matches!(self.values, ValuePlacement::Undecided { separable_bytes } if (separable_bytes as usize) < min_bytes)
+            || self.decide_inline(now, segments)
+    }
+
+    /// Whether the values stay in the slot. Only the first call charges them to the budget of `segments`.
+    fn decide_inline(&mut self, now: Instant, segments: &mut SegmentWriter) -> bool {
+        if let ValuePlacement::Undecided { separable_bytes: byte_count } = self.values {
+            let needs_segment = segments.needs_segment(now, SeparableValues { byte_count, is_urgent: self.is_urgent });
+            self.values = if needs_segment { ValuePlacement::Separate } else { ValuePlacement::Inline };
+        }
+        matches!(self.values, ValuePlacement::Inline)
+    }
+
     /// What the leader gets in place of `copy`, or `None` while that waits for a segment.
     fn place_values(
         &mut self,
@@ -163,9 +182,8 @@ impl Pending {
     ) -> Option<EncodedSubmission> {
         let needs_segment = match &self.values {
             ValuePlacement::Inline => return Some(copy),
-            &ValuePlacement::Undecided { separable_bytes: byte_count } => {
-                segments.needs_segment(now, SeparableValues { byte_count, is_urgent: self.is_urgent })
-            }
+            ValuePlacement::Undecided { .. } => !self.decide_inline(now, segments),
+            ValuePlacement::Separate => segments.is_enabled(),
             ValuePlacement::Storing => return None,
             // An evaluation that takes longer than a segment lasts would otherwise never commit.
             ValuePlacement::Stored(_) if self.has_expired_segment(segments.log_time) => {
@@ -184,7 +202,8 @@ impl Pending {
 
     fn may_need_segment(&self, segments: &SegmentWriter) -> bool {
         segments.is_enabled()
-            && (matches!(self.values, ValuePlacement::Undecided { .. }) || self.has_expired_segment(segments.log_time))
+            && (matches!(self.values, ValuePlacement::Undecided { .. } | ValuePlacement::Separate)
+                || self.has_expired_segment(segments.log_time))
     }
 
     /// The leader drops such an attempt without a verdict.

@@ -151,7 +151,8 @@ impl Ingress {
             Some(DirectAdmission::Allowed(table_id))
                 if self.direct_path.is_open()
                     && pending.submission.get_size_class() == SizeClass::BASE
-                    && !self.abort_list.get_list().contains_id(intent_id) =>
+                    && !self.abort_list.get_list().contains_id(intent_id)
+                    && pending.may_fold_inline(now, &mut self.forward_queue.segments) =>
             {
                 pending.set_table_id(table_id);
                 pending.stage = Stage::Storing;

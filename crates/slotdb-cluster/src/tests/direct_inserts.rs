@@ -1,8 +1,9 @@
 //! When a follower acknowledges a direct insert. The test plays the leader.
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::ids::{IntentId, NodeId, Sequence, SlotNumber, WriterId};
-use slotdb_format::log::SealedBatch;
+use slotdb_format::log::{Entry, SealedBatch};
 use slotdb_format::model::{Insert, Intent, Operation, Submission, TableOptions};
 use slotdb_format::store::{InboxName, ObjectName};
 use slotdb_format::stored::abort_list::AbortList;
@@ -91,6 +92,27 @@ fn insert_takes_the_log_if_it_is_large() {
     let mut script = start_follower();
     submit_insert(&mut script, 100_000);
     assert!(matches!(script.write_messages[..], [PeerMessage::Forward { inbox_name: None, .. }]));
+}
+
+#[test]
+fn inserts_past_the_inline_budget_take_a_segment() {
+    let mut script = start_follower();
+    let cursor = script.node.replica.get_cursor();
+    let entries = vec![Entry { origin: None, effects: vec![ClusterVersion::V5.to_effect()] }];
+    let batch = SealedBatch::seal(cursor.epoch.unwrap().id, cursor.head, script.get_now().wall_clock, entries);
+    script.node.replica.accept_committed(batch);
+    script.run_for(10);
+    for index in 0..400 {
+        script.submit_operation(index, Operation::Insert(Insert::new("orders", index as i64, vec![0; 3000])));
+    }
+    script.run_for(50);
+    let count_keys = |message: &PeerMessage| match message {
+        PeerMessage::ReserveKeys { key_hashes, .. } => key_hashes.len(),
+        _ => 0,
+    };
+    let reserved_count: usize = script.write_messages.iter().map(count_keys).sum();
+    assert!((40..400).contains(&reserved_count), "{reserved_count} keys are reserved");
+    assert!(script.put_names.iter().any(|name| matches!(name, ObjectName::Segment(_))));
 }
 
 #[test]
