@@ -233,10 +233,10 @@ impl NodeHandle {
         self.owner.0.options.security.as_ref()
     }
 
-    /// The cores that one connection may use for its reads or its bulk writes, whichever is less.
+    /// The cores that one connection may use for its reads, and for its bulk writes.
     /// `None` unless the node is overloaded.
     pub fn get_rate_limit(&self) -> Option<f64> {
-        self.owner.0.clients.rate_control.get_shares().into_iter().flatten().reduce(f64::min)
+        self.owner.0.clients.rate_control.get_share()
     }
 
     /// The latency of the acknowledged writes of all clients of this node.

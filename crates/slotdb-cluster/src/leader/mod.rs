@@ -164,10 +164,6 @@ impl Leader {
         is_ready.then(|| self.scheduler.change_mirror(setting)).is_some()
     }
 
-    pub fn get_link_delay(&self, now: Instant) -> std::time::Duration {
-        self.followers.get_link_delay(now)
-    }
-
     pub fn get_follower_count(&self) -> usize {
         self.followers.get_count()
     }

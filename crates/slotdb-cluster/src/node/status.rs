@@ -1,10 +1,8 @@
 //! What a node reports about itself.
 
-use std::time::Duration;
-
-use slotdb_format::time::{Instant, Now};
+use slotdb_format::time::Now;
 use slotdb_format::wire::{FlowStatus, NodeRole, NodeStatus};
-use slotdb_log::{MAX_LINK_DELAY, ZonalStatus};
+use slotdb_log::ZonalStatus;
 
 use super::Role;
 use crate::Node;
@@ -36,15 +34,6 @@ impl Node {
     /// The slots that this node has read or fenced, and not yet released.
     pub fn count_held_slots(&self) -> usize {
         self.replica.reader.tail.count_held_slots()
-    }
-
-    /// How long messages queue on this node's link, beyond what the repeats of slots may cause.
-    pub fn get_excess_link_delay(&self, now: Instant) -> Duration {
-        let delay = match &self.role {
-            Role::Leader(leader) => leader.get_link_delay(now),
-            _ => self.advisor.get_link_delay(),
-        };
-        delay.saturating_sub(MAX_LINK_DELAY)
     }
 
     pub fn get_flow_status(&self) -> FlowStatus {

@@ -133,11 +133,6 @@ impl Advisor {
         }
     }
 
-    /// Of a follower's link to its leader.
-    pub fn get_link_delay(&self) -> Duration {
-        self.queueing.get_recent_delay()
-    }
-
     pub fn count_movable_clients(&self) -> usize {
         self.movable_clients.len().max(self.returning.map_or(0, |(client_count, _)| client_count))
     }

@@ -24,8 +24,6 @@ const MIN_MESSAGE_RATE: u32 = 8000;
 pub(super) struct QueueingDelay {
     shortest_round_trip: Option<Duration>,
     previous_sample: Duration,
-    /// The shorter of the last two samples.
-    recent_delay: Duration,
     delay: Duration,
 }
 
@@ -34,23 +32,18 @@ impl QueueingDelay {
         self.delay
     }
 
-    pub fn get_recent_delay(&self) -> Duration {
-        self.recent_delay
-    }
-
     pub fn record_round_trip(&mut self, round_trip: Duration) {
         let shortest = self.shortest_round_trip.map_or(round_trip, |shortest| shortest.min(round_trip));
         self.shortest_round_trip = Some(shortest);
         // One sample alone can be late because a thread was briefly not scheduled.
         let sample = std::mem::replace(&mut self.previous_sample, round_trip - shortest).min(round_trip - shortest);
-        self.recent_delay = sample;
         self.delay += sample.saturating_sub(self.delay) / RISE_DIVISOR;
         self.delay -= self.delay.saturating_sub(sample) / FALL_DIVISOR;
     }
 
     /// The next leader may be further away.
     pub fn discard_shortest_round_trip(&mut self) {
-        (self.shortest_round_trip, self.recent_delay) = (None, Duration::ZERO);
+        self.shortest_round_trip = None;
     }
 }
 

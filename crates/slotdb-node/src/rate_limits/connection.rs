@@ -79,12 +79,12 @@ impl ConnectionRates {
 
     /// The limits that the client must be sent, if they have changed.
     pub fn poll_limits(&mut self) -> Option<RateLimits> {
-        let [read_share, bulk_share] = self.control.get_shares();
+        let share = self.control.get_share();
         let read_seconds = self.reads.load / self.reads.requests_per_second;
         let bulk_seconds = f64::from(RateLimits::BULK_UNIT_COST) * BULK_SECONDS_PER_COST;
         let limits = RateLimits {
-            read_interval: self.reads.compute_interval(read_share, read_seconds, self.limits.read_interval),
-            bulk_interval: self.bulk_writes.compute_interval(bulk_share, bulk_seconds, self.limits.bulk_interval),
+            read_interval: self.reads.compute_interval(share, read_seconds, self.limits.read_interval),
+            bulk_interval: self.bulk_writes.compute_interval(share, bulk_seconds, self.limits.bulk_interval),
         };
         (std::mem::replace(&mut self.limits, limits) != limits).then_some(limits)
     }

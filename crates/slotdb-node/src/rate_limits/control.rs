@@ -6,6 +6,10 @@ use std::time::Duration;
 pub(super) const TARGET_DELAY: Duration = Duration::from_millis(4);
 /// With less load, in cores, the node's own requests are not the cause of a delay.
 pub(super) const MIN_LOAD: f64 = 0.2;
+/// Below this utilization, a delay is that of the machine's scheduler or hypervisor, and less load would not end it.
+const SATURATED_UTILIZATION: f64 = 0.85;
+/// The share grows by at least half of what the utilization is below this.
+const SAFE_UTILIZATION: f64 = 0.75;
 /// The share does not fall while the typical flow has this multiple of it.
 const MAX_LAG_FACTOR: f64 = 4.0;
 /// The share falls by this much, and by as much for each doubling of the delay, to at least `MIN_DECREASE_RATIO`.
@@ -27,6 +31,8 @@ const UNLIMITED_FACTOR: f64 = 16.0;
 pub(super) struct Round {
     /// The highest mean delay of a late queue.
     pub delay: Option<Duration>,
+    /// The highest share of the time that a thread had work, or that the process used its cores.
+    pub utilization: f64,
     pub total_load: f64,
     /// The mean load of the flows, weighted by their load.
     pub typical_load: f64,
@@ -45,7 +51,7 @@ pub(super) struct ShareControl {
 
 impl ShareControl {
     pub fn compute_share(&mut self, round: Round) -> Option<f64> {
-        let delay = round.delay.filter(|_| round.total_load >= MIN_LOAD);
+        let delay = round.delay.filter(|_| round.total_load >= MIN_LOAD && round.utilization >= SATURATED_UTILIZATION);
         match (delay, std::mem::replace(&mut self.previous_delay, delay), self.share) {
             (None, _, None) => {}
             // One stall makes one round late.
@@ -65,7 +71,9 @@ impl ShareControl {
                 let is_cautious = share < self.overloaded_share * CAUTIOUS_FACTOR && round.total_load >= MIN_LOAD;
                 self.increase_count =
                     (self.increase_count + 1).min(if is_cautious { MAX_CAUTIOUS_STEP_COUNT } else { u32::MAX });
-                let share = share * (1.0 + GROWTH_STEP * f64::from(self.increase_count)).min(2.0);
+                let growth =
+                    (GROWTH_STEP * f64::from(self.increase_count)).max((SAFE_UTILIZATION - round.utilization) / 2.0);
+                let share = share * (1.0 + growth.min(1.0));
                 // A round without requests says nothing about the flows, which may be waiting.
                 let max_share = if round.total_load > 0.0 { round.typical_load * UNLIMITED_FACTOR } else { 1.0 };
                 self.share = (share < max_share).then_some(share);
@@ -96,7 +104,8 @@ mod tests {
             queue_seconds = f64::max(queue_seconds + (total_load - 1.0) * ROUND_SECONDS, 0.0);
             let delay = Duration::from_secs_f64(queue_seconds);
             let late_delay = (delay > TARGET_DELAY).then_some(delay);
-            shares.push_back(control.compute_share(Round { delay: late_delay, total_load, typical_load }));
+            let utilization = if queue_seconds > 0.0 { 1.0 } else { total_load };
+            shares.push_back(control.compute_share(Round { delay: late_delay, utilization, total_load, typical_load }));
             (share, total_load, delay)
         };
         scraper_loads.map(run_round).collect()
@@ -114,11 +123,15 @@ mod tests {
     }
 
     #[test]
-    fn neither_one_late_round_nor_a_small_load_sets_a_limit() {
-        let late = Round { delay: Some(Duration::from_secs(1)), total_load: 1.0, typical_load: 0.1 };
+    fn limit_needs_two_late_rounds_of_a_node_that_its_requests_saturate() {
+        let late = Round { delay: Some(Duration::from_secs(1)), utilization: 1.0, total_load: 1.0, typical_load: 0.1 };
         let (prompt, small) = (Round { delay: None, ..late }, Round { total_load: MIN_LOAD / 2.0, ..late });
         let mut control = ShareControl::default();
-        let shares = [late, prompt, small, small, late, late].map(|round| control.compute_share(round));
-        assert_eq!(shares, [None, None, None, None, None, Some(0.05)]);
+        let half_idle = Round { utilization: 0.5, ..late };
+        let shares =
+            [late, prompt, small, small, half_idle, half_idle, late, late].map(|round| control.compute_share(round));
+        assert_eq!(shares, [None, None, None, None, None, None, None, Some(0.05)]);
+        let shares = [half_idle; 30].map(|round| control.compute_share(round));
+        assert!(shares[5] > Some(late.typical_load) && shares[29].is_none(), "{shares:?}");
     }
 }

@@ -1,6 +1,6 @@
-//! Keeps the node's threads and links prompt by limiting the rates of the requests that can wait: reads and bulk writes.
+//! Keeps the node's threads prompt by limiting the rates of the requests that can wait: reads and bulk writes.
 //!
-//! The reads of a connection are one flow, and its bulk writes another. While a queue on the path of a hold is late, every
+//! The reads of a connection are one flow, and its bulk writes another. While the node is saturated and late, every
 //! flow gets the same share of CPU time, so those that use the most wait. They wait in their clients, where they cost the
 //! node nothing and delay no ping. See `journal/rate-limits.md`.
 
@@ -12,29 +12,29 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use slotdb_net::PreciseTimer;
+use tokio::runtime::Handle;
 
 pub use self::connection::ConnectionRates;
 use self::control::{MIN_LOAD, Round, ShareControl, TARGET_DELAY};
 use crate::context::Context;
+use crate::statistics::Statistics;
 
 /// A client hears of a change with its next response, which takes about this long.
 const ROUND_DURATION: Duration = Duration::from_millis(100);
 /// Without a limit, a round with twice the target delay ends after this fraction of it. Clients must hear of a sudden
 /// overload before their pings time out.
-const SHORT_ROUND_DIVISOR: u32 = 4;
+const SHORT_ROUND_DIVISOR: u32 = 2;
 /// Of each runtime, in a round with at least `MIN_PROBED_LOAD`. Any other round has one.
 const PROBE_COUNT: u32 = 16;
 const MIN_PROBED_LOAD: f64 = MIN_LOAD / 8.0;
-/// A flow may always have one write unanswered, so a lower credit limit does not slow thousands of small flows.
-const MIN_EFFECTIVE_CREDIT_LIMIT: u64 = 16 << 10;
 const NANOSECONDS_PER_SECOND: f64 = 1e9;
 
 #[derive(Default)]
 pub struct RateControl {
     /// The bits of an `f64`, which is 0 without a limit.
-    read_share: AtomicU64,
-    bulk_share: AtomicU64,
+    share: AtomicU64,
     /// Of this round: the CPU time of the flows, and the sum of each part of it times the load of its flow.
     cost_ns: AtomicU64,
     weighted_cost_ns: AtomicU64,
@@ -42,13 +42,20 @@ pub struct RateControl {
     round: Mutex<Option<RoundState>>,
 }
 
+struct Threads {
+    runtimes: Vec<Handle>,
+    statistics: Arc<Statistics>,
+    core_count: u32,
+}
+
 struct RoundState {
     started_at: Instant,
-    /// Of each probed runtime, then of the node's thread and of its link.
+    threads: Threads,
+    /// The result of [`Threads::list_busy_durations`] at `started_at`.
+    busy_durations: Vec<Duration>,
+    /// Of each runtime, and then of the node's thread.
     samples: Vec<DelaySamples>,
-    credit_limit: u64,
-    read_control: ShareControl,
-    bulk_control: ShareControl,
+    control: ShareControl,
     probe_interval: Duration,
 }
 
@@ -72,11 +79,25 @@ impl DelaySamples {
     }
 }
 
+impl Threads {
+    /// The totals for a mean thread of each runtime, for the node's thread, and for a mean core. That of a thread includes
+    /// the time for which it was preempted, but not its wake-ups.
+    fn list_busy_durations(&self) -> Vec<Duration> {
+        let get_mean_duration = |runtime: &Handle| {
+            let (metrics, thread_count) = (runtime.metrics(), runtime.metrics().num_workers());
+            (0..thread_count).map(|index| metrics.worker_total_busy_duration(index)).sum::<Duration>()
+                / thread_count as u32
+        };
+        let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).expect("CPU time is not negative");
+        let node_duration = self.statistics.node_thread_busy.get_total();
+        self.runtimes.iter().map(get_mean_duration).chain([node_duration, cpu_time / self.core_count]).collect()
+    }
+}
+
 impl RateControl {
-    /// The cores that the reads of a connection may use, and those for its bulk writes.
-    pub fn get_shares(&self) -> [Option<f64>; 2] {
-        [&self.read_share, &self.bulk_share]
-            .map(|bits| Some(f64::from_bits(bits.load(Relaxed))).filter(|share| *share > 0.0))
+    /// The cores that one flow may use.
+    pub fn get_share(&self) -> Option<f64> {
+        Some(f64::from_bits(self.share.load(Relaxed))).filter(|share| *share > 0.0)
     }
 
     fn record_cost(&self, cpu_seconds: f64, flow_load: f64) {
@@ -84,14 +105,10 @@ impl RateControl {
         self.weighted_cost_ns.fetch_add((cpu_seconds * NANOSECONDS_PER_SECOND * flow_load).ceil() as u64, Relaxed);
     }
 
-    /// `input_delay` is how long requests have waited for the node's thread.
-    pub fn record_node_sample(&self, input_delay: Duration, link_delay: Duration, credit_limit: u64) {
-        if let Some(round) = &mut *self.round.lock()
-            && let [.., input, link] = &mut round.samples[..]
-        {
-            input.add_sample(input_delay);
-            link.add_sample(link_delay);
-            round.credit_limit = credit_limit;
+    /// `delay` is how long requests have waited for the node's thread.
+    pub fn record_input_delay(&self, delay: Duration) {
+        if let Some(samples) = self.round.lock().as_mut().and_then(|round| round.samples.last_mut()) {
+            samples.add_sample(delay);
         }
     }
 
@@ -102,7 +119,7 @@ impl RateControl {
         round.samples[runtime_index].add_sample(delay);
         let (duration, delay) =
             (round.started_at.elapsed(), round.samples.iter().filter_map(DelaySamples::find_late_delay).max());
-        let is_sudden = delay > Some(TARGET_DELAY * 2) && self.get_shares() == [None; 2];
+        let is_sudden = delay > Some(TARGET_DELAY * 2) && self.get_share().is_none();
         if duration >= if is_sudden { ROUND_DURATION / SHORT_ROUND_DIVISOR } else { ROUND_DURATION } {
             self.end_round(round, duration, delay);
         }
@@ -111,18 +128,21 @@ impl RateControl {
 
     fn end_round(&self, state: &mut RoundState, duration: Duration, delay: Option<Duration>) {
         let [cost, weighted_cost] = [&self.cost_ns, &self.weighted_cost_ns].map(|sum| sum.swap(0, Relaxed) as f64);
-        let round =
-            Round { delay, total_load: cost / duration.as_nanos() as f64, typical_load: weighted_cost / cost.max(1.0) };
-        let is_leader_late = std::mem::replace(&mut state.credit_limit, u64::MAX) < MIN_EFFECTIVE_CREDIT_LIMIT;
-        let bulk_round = Round { delay: delay.max(is_leader_late.then_some(TARGET_DELAY)), ..round };
-        let [read_share, bulk_share] =
-            [state.read_control.compute_share(round), state.bulk_control.compute_share(bulk_round)];
-        if bulk_round.delay.is_some() || read_share.or(bulk_share).is_some() {
-            tracing::debug!(?round, is_leader_late, read_share, bulk_share, "a round of the rate limits has ended");
+        let busy_durations = state.threads.list_busy_durations();
+        let increases =
+            busy_durations.iter().zip(&state.busy_durations).map(|(total, previous)| total.saturating_sub(*previous));
+        let round = Round {
+            delay,
+            utilization: increases.max().unwrap_or_default().div_duration_f64(duration),
+            total_load: cost / duration.as_nanos() as f64,
+            typical_load: weighted_cost / cost.max(1.0),
+        };
+        let share = state.control.compute_share(round);
+        if delay.is_some() || share.is_some() {
+            tracing::debug!(?round, share, "a round of the rate limits has ended");
         }
-        self.read_share.store(read_share.unwrap_or(0.0).to_bits(), Relaxed);
-        self.bulk_share.store(bulk_share.unwrap_or(0.0).to_bits(), Relaxed);
-        state.started_at += duration;
+        self.share.store(share.unwrap_or(0.0).to_bits(), Relaxed);
+        (state.started_at, state.busy_durations) = (state.started_at + duration, busy_durations);
         state.samples.fill(DelaySamples::default());
         state.probe_interval = ROUND_DURATION / if round.total_load < MIN_PROBED_LOAD { 1 } else { PROBE_COUNT };
     }
@@ -133,17 +153,19 @@ pub fn start_probes(context: &Arc<Context>) {
     if context.runtimes.connections.is_empty() {
         return;
     }
-    let runtimes = Vec::from_iter(context.runtimes.connections.iter().chain([&context.runtimes.client]));
-    let control = &context.clients.rate_control;
+    let runtimes = Vec::from_iter(context.runtimes.connections.iter().chain([&context.runtimes.client]).cloned());
+    let (control, core_count) =
+        (&context.clients.rate_control, std::thread::available_parallelism().map_or(1, usize::from) as u32);
+    let threads = Threads { runtimes: runtimes.clone(), statistics: context.statistics.clone(), core_count };
     *control.round.lock() = Some(RoundState {
         started_at: Instant::now(),
-        samples: vec![DelaySamples::default(); runtimes.len() + 2],
-        credit_limit: u64::MAX,
-        read_control: ShareControl::default(),
-        bulk_control: ShareControl::default(),
+        busy_durations: threads.list_busy_durations(),
+        samples: vec![DelaySamples::default(); runtimes.len() + 1],
+        threads,
+        control: ShareControl::default(),
         probe_interval: ROUND_DURATION,
     });
-    for (index, runtime) in runtimes.into_iter().enumerate() {
+    for (index, runtime) in runtimes.iter().enumerate() {
         context.spawn_task(runtime, probe_runtime(control.clone(), index));
     }
 }

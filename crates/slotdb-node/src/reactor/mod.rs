@@ -68,9 +68,7 @@ impl Reactor {
             }
             if let Some(delay) = queues.clients_queued_at.take().map(|queued_at| queued_at.elapsed()) {
                 self.context.statistics.stages.record_sample(WriteStage::InputQueue.create_sample(delay));
-                let link_delay = self.node.get_excess_link_delay(self.clock.get_now().instant);
-                let credit_limit = self.context.flow_status.lock().credit_limit;
-                self.context.clients.rate_control.record_node_sample(delay, link_delay, credit_limit);
+                self.context.clients.rate_control.record_input_delay(delay);
             }
             self.handle_queue(&mut queues.clients);
             deadline = self.advance_node();
