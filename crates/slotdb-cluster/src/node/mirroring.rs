@@ -149,7 +149,7 @@ impl Node {
     pub(super) fn report_mirrored_segment(&mut self, tag: SegmentTag, response: &StoreResponse) {
         let has_landed = *response == StoreResponse::Done || is_planted(PlantedBug::FailedSegmentPutCountsAsMirrored);
         let Some(mirror_id) = tag.mirror_id.filter(|_| has_landed) else { return };
-        match (&self.role, &self.mirroring.link) {
+        match (&mut self.role, &self.mirroring.link) {
             (Role::Leader(_), Some(link)) => link.record_segment(mirror_id, tag.name, &mut self.effects),
             (Role::Follower(follower), _) => {
                 follower.send_to_leader(PeerMessage::SegmentMirrored { mirror_id, name: tag.name }, &mut self.effects)
