@@ -31,8 +31,10 @@ pub(super) struct Liveness {
     is_ping_queued: bool,
     /// When the oldest unanswered ping was queued.
     ping_time: Option<Instant>,
-    /// The shortest handshake or ping of this connection.
+    /// The shortest handshake, ping or request of this connection.
     round_trip: Duration,
+    /// When a request was last sent while no other was in flight.
+    first_sent_at: Option<Instant>,
     /// When every late pong is forgotten. A node that answers late is busy, and moving its clients would add to its work.
     busy_until: Instant,
     /// When the large requests sent so far should have reached the node.
@@ -58,6 +60,7 @@ impl Liveness {
             is_ping_queued: false,
             ping_time: None,
             round_trip: handshake_duration,
+            first_sent_at: None,
             busy_until: Instant::default(),
             upload_end,
             transfer_times: None,
@@ -74,6 +77,7 @@ impl Liveness {
         match &mut self.ping_state {
             PingState::Idle => {
                 self.end_transfer();
+                self.first_sent_at = Some(now);
                 self.ping_state = PingState::Waiting { ping_deadline: deadline };
             }
             PingState::Waiting { ping_deadline } => *ping_deadline = deadline.min(*ping_deadline),
@@ -86,6 +90,11 @@ impl Liveness {
     pub fn handle_activity(&mut self, now: Instant, expected_latency: Option<Duration>) {
         self.ping_state = expected_latency
             .map_or(PingState::Idle, |latency| PingState::Waiting { ping_deadline: get_ping_deadline(now, latency) });
+    }
+
+    /// A request has been answered. A handshake can take many round trips, and the first ping may follow a failure.
+    pub fn record_answer(&mut self, now: Instant) {
+        self.round_trip = self.round_trip.min(self.first_sent_at.map_or(Duration::MAX, |sent_at| now - sent_at));
     }
 
     /// Returns the length of the silence that the pong ends. `None` if it answers no ping, and so reports that a part of

@@ -92,8 +92,10 @@ impl Client {
                 }
             }
         }
-        if !is_control_message {
-            self.link.get_liveness().into_iter().for_each(Liveness::end_transfer);
+        let is_current = self.is_current(connection_id);
+        if let Some(liveness) = self.link.get_liveness().filter(|_| !is_control_message) {
+            liveness.end_transfer();
+            is_current.then(|| liveness.record_answer(now));
         }
         self.handle_progress(now, connection_id);
     }

@@ -66,6 +66,20 @@ fn one_late_pong_does_not_delay_a_later_failover() {
 }
 
 #[test]
+fn slow_handshake_does_not_delay_a_failover_once_a_request_was_answered_sooner() {
+    let mut scenario = Scenario { accepts_connections: false, ..Scenario::new() };
+    let started = scenario.start_request(create_transaction(1));
+    scenario.advance_ms(80);
+    scenario.client.handle_connected(scenario.now, scenario.connection_id);
+    scenario.take_messages();
+    scenario.advance_ms(2);
+    scenario.commit_intent(started, 1);
+    scenario.send_transaction();
+    scenario.advance_ms(104);
+    assert_eq!(scenario.node_indexes.len(), 2);
+}
+
+#[test]
 fn each_further_node_gets_twice_the_ping_timeout_until_one_serves_a_request() {
     let mut scenario = Scenario::with_config(7, 12, ClientLimits::default());
     let (started, _) = scenario.send_transaction();
