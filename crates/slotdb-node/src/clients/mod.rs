@@ -28,6 +28,8 @@ const READ_BUDGET_BYTES: usize = 256 << 20;
 /// About 700,000 watches of one short range.
 const WATCH_BUDGET_BYTES: usize = 1 << 30;
 const NODE_VERDICT_PERMITS: usize = 256;
+/// With one, the clients of a failed node waited 50 to 150 ms for their first response from the next.
+const MAX_CONNECTION_STARTS_PER_POLL: usize = 16;
 
 pub type SharedOutput = Arc<Mutex<ClientOutput>>;
 
@@ -38,6 +40,8 @@ pub struct ClientRegistry {
     /// One permit for each of `runtimes`, which its frequent readers take in turns.
     pub read_turns: Box<[Arc<Semaphore>]>,
     pub rate_control: Arc<RateControl>,
+    /// For each of `runtimes`, the permits of the new connections that start between two polls of its sockets.
+    pub start_permits: Box<[Semaphore]>,
     client_count: AtomicU64,
     /// Incomplete input frames and unsent output.
     pub buffer_budget: Arc<BufferBudget>,
@@ -55,6 +59,7 @@ impl ClientRegistry {
         Self {
             shards: runtimes.iter().map(|_| Mutex::default()).collect(),
             read_turns: runtimes.iter().map(|_| Arc::new(Semaphore::new(1))).collect(),
+            start_permits: runtimes.iter().map(|_| Semaphore::new(MAX_CONNECTION_STARTS_PER_POLL)).collect(),
             runtimes,
             rate_control: Arc::default(),
             client_count: AtomicU64::new(0),

@@ -151,11 +151,12 @@ async fn serve_socket(
             let runtime = destination.get_or_init(|| context.clients.get_runtime(connection_id).clone());
             runtime.spawn(async move {
                 let Admission { grant, descriptor: _descriptor, _client_permit, .. } = admission;
-                let turns = context.clients.read_turns[context.clients.get_shard_index(connection_id)].clone();
+                let shard_index = context.clients.get_shard_index(connection_id);
                 // Overloaded clients reconnect by the thousand.
-                let turn = turns.acquire().await;
+                let permit = context.clients.start_permits[shard_index].acquire().await;
                 tokio::task::yield_now().await;
-                drop(turn);
+                drop(permit);
+                let turns = context.clients.read_turns[shard_index].clone();
                 client::serve_client(&context, connection_id, connection, grant, label, Some(turns)).await;
             });
         }
