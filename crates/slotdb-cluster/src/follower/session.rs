@@ -1,10 +1,14 @@
 //! A follower's link to the leader that it follows, and that leader's latest heartbeat.
 
+use slotdb_format::time::Instant;
+
 use crate::node::io::PeerLink;
 use crate::wire::Heartbeat;
 
 pub(super) struct LeaderSession {
     pub link: PeerLink,
+    /// The first heartbeat on `link`.
+    pub started_at: Instant,
     pub heartbeat: Heartbeat,
     /// `false` from the leader's `NotReceiving` until its next `Receiving` or heartbeat.
     pub is_leader_receiving: bool,

@@ -79,14 +79,15 @@ impl Follower {
     }
 
     /// Any other leader repeats its requests through its followers, so a stall of its log is the store's. This one has
-    /// release 0.4.0, or cannot connect to them. Each rank waits a takeover timeout longer.
+    /// release 0.4.0, or cannot connect to them. Each rank waits a takeover timeout longer. A leader that had
+    /// no follower first gets a store timeout to try the route through this node.
     fn has_leader_lost_store(&self, now: Instant, timeouts: &Timeouts) -> bool {
-        let Some(LeaderSession { heartbeat, .. }) = &self.session else { return false };
+        let Some(LeaderSession { heartbeat, started_at, .. }) = &self.session else { return false };
         let turn = timeouts.get_takeover_timeout() * self.get_rank().unwrap_or(1);
         let is_blocked = heartbeat.is_blocked && self.get_rank() == Some(0) && now >= self.blocked_until;
         !heartbeat.has_peer_route
             && (is_blocked || heartbeat.stall >= timeouts.get_commit_timeout() * 2 + turn)
-            && now >= self.store_trusted_at + turn
+            && now >= (self.store_trusted_at + turn).max(*started_at + timeouts.get_store_timeout())
             && self.store_loss_link.is_none()
     }
 

@@ -334,6 +334,15 @@ fn standby_with_a_working_store_replaces_a_stalled_leader_only_if_that_has_no_pe
 }
 
 #[test]
+fn new_follower_leaves_a_blocked_leader_the_time_to_route_through_it() {
+    let mut script = Script::new_follower(AS_ONLY_FOLLOWER);
+    script.set_peer(LEADER, Peer::Stopped);
+    script.set_peer(LEADER, Peer::Leading { followers: AS_ONLY_FOLLOWER });
+    script.is_leader_blocked = true;
+    script.expect_takeover(80..=200);
+}
+
+#[test]
 fn store_that_fails_for_every_node_deposes_nobody() {
     let mut script = Script::new_follower(AS_STANDBY);
     lose_leader_store(&mut script);

@@ -62,6 +62,7 @@ pub struct Script {
     pub is_store_failing: bool,
     /// Since when the store has answered no PUT of `LEADER`.
     pub has_leader_peer_route: bool,
+    pub is_leader_blocked: bool,
     pub leader_store_lost_at: Option<Instant>,
     /// As in the heartbeats of `LEADER`.
     pub leader_put_latency: Duration,
@@ -113,6 +114,7 @@ impl Script {
             deleted_names: Vec::new(),
             is_store_failing: false,
             has_leader_peer_route: false,
+            is_leader_blocked: false,
             leader_store_lost_at: None,
             leader_put_latency: Duration::from_millis(2 * PUT_LATENCY_MS),
             is_other_voting: false,
@@ -297,6 +299,7 @@ impl Script {
             current_at: Some(ping_sent_at),
             stall,
             has_peer_route: self.has_leader_peer_route,
+            is_blocked: self.is_leader_blocked,
             rank: rank as u32,
             standby_addresses: followers.iter().take(2).map(|address| address.to_string()).collect(),
             put_latency: self.leader_put_latency,
