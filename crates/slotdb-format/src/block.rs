@@ -166,6 +166,7 @@ pub struct RowBlock {
     keyspaces: Box<[(KeyspaceId, usize)]>,
     has_separated_records: bool,
     has_referenced_records: bool,
+    has_only_permanent_rows: bool,
 }
 
 /// Lets a scan order and filter entries without reading their bytes.
@@ -220,7 +221,15 @@ impl RowBlock {
             entries.push(Entry::new(key, visible_until, offset));
         }
         let keyspaces = [(keyspace, entries.len())].into();
-        Ok(Self { bytes, entries: entries.into(), keyspaces, has_separated_records, has_referenced_records: false })
+        let has_only_permanent_rows = entries.iter().all(Entry::is_permanent_row);
+        Ok(Self {
+            bytes,
+            entries: entries.into(),
+            keyspaces,
+            has_only_permanent_rows,
+            has_separated_records,
+            has_referenced_records: false,
+        })
     }
 
     pub fn has_separated_records(&self) -> bool {
@@ -291,8 +300,24 @@ impl RowBlock {
 
     #[inline]
     pub fn get_encoded_entry(&self, index: usize) -> &[u8] {
-        let end = self.entries.get(index + 1).map_or(self.bytes.len(), |next| next.offset as usize);
-        &self.bytes[self.entries[index].offset as usize..end]
+        self.get_encoded_entries(index..index + 1)
+    }
+
+    /// The concatenated entries at `indexes`, which is not empty.
+    #[inline]
+    pub fn get_encoded_entries(&self, indexes: Range<usize>) -> &[u8] {
+        let end = self.entries.get(indexes.end).map_or(self.bytes.len(), |next| next.offset as usize);
+        &self.bytes[self.entries[indexes.start].offset as usize..end]
+    }
+
+    /// The number of rows at `indexes` that a read at log time `time` sees, and the earliest expiry of those.
+    #[inline]
+    pub fn count_rows(&self, indexes: Range<usize>, time: Timestamp) -> (usize, Timestamp) {
+        if self.has_only_permanent_rows {
+            return (indexes.len(), Timestamp::MAX);
+        }
+        let expiries = self.entries[indexes].iter().map(|entry| entry.visible_until).filter(|expiry| time < *expiry);
+        expiries.fold((0, Timestamp::MAX), |(row_count, earliest), expiry| (row_count + 1, earliest.min(expiry)))
     }
 
     /// The value shares the block's buffer. `None` if the entry removes its key. Panics if the record is separated or referenced.
@@ -367,6 +392,10 @@ impl Entry {
         Self { key_prefix: KeyPrefix::new(key), visible_until, offset, key_length: key.len() as u32 }
     }
 
+    fn is_permanent_row(&self) -> bool {
+        self.visible_until == Timestamp::MAX
+    }
+
     /// The key follows its length, a varint with 7 bits in each byte.
     fn get_key_range(&self) -> Range<usize> {
         let start = (self.offset + (self.key_length | 1).ilog2() / 7 + 1) as usize;
@@ -408,6 +437,7 @@ impl RowBlockBuilder {
     pub fn finish(mut self) -> RowBlock {
         self.bytes.shrink_to_fit();
         RowBlock {
+            has_only_permanent_rows: self.entries.iter().all(Entry::is_permanent_row),
             bytes: self.bytes.into(),
             entries: self.entries.into(),
             keyspaces: self.keyspaces.into(),

@@ -8,7 +8,7 @@
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::VecDeque;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -152,6 +152,15 @@ impl<'a> Scanner<'a> {
         &mut self,
         mut visit: impl FnMut(&RowBlock, usize) -> ControlFlow<()>,
     ) -> Result<Option<Bytes>, LoadError> {
+        self.visit_ranges(|block, indexes| visit_each_entry(block, indexes, &mut visit)).await
+    }
+
+    /// As [`Self::visit_entries`], with consecutive entries of one block at a time. `visit` breaks with the index of
+    /// the last entry that it has covered. In a reverse scan, each range has one entry.
+    pub async fn visit_ranges(
+        &mut self,
+        mut visit: impl FnMut(&RowBlock, Range<usize>) -> ControlFlow<usize>,
+    ) -> Result<Option<Bytes>, LoadError> {
         while !self.is_finished() {
             self.read_blocks().await?;
             match self.merge_blocks(&mut visit).break_value() {
@@ -187,7 +196,7 @@ impl<'a> Scanner<'a> {
         let mut lookahead = Scanner::new(self.layers, self.position, &reader, &request).with_byte_limit(MAX_PAGE_BYTES);
         while !lookahead.is_finished() {
             lookahead.read_blocks().await?;
-            if lookahead.merge_blocks(&mut visit).is_break() {
+            if lookahead.merge_blocks(&mut |block, indexes| visit_each_entry(block, indexes, &mut visit)).is_break() {
                 break;
             }
         }
@@ -262,7 +271,7 @@ impl<'a> Scanner<'a> {
     /// Continues when a source needs its next block, or when all have ended.
     fn merge_blocks(
         &mut self,
-        visit: &mut impl FnMut(&RowBlock, usize) -> ControlFlow<()>,
+        visit: &mut impl FnMut(&RowBlock, Range<usize>) -> ControlFlow<usize>,
     ) -> ControlFlow<Interruption> {
         while self.seeks.is_empty() && !self.cursors.is_empty() {
             self.visit_run(visit)?;
@@ -283,7 +292,7 @@ impl<'a> Scanner<'a> {
                 block = &*first.slice.block;
                 first.index
             };
-            let is_last = visit(block, index).is_break() || self.has_reached_byte_limit();
+            let is_last = visit(block, index..index + 1).is_break() || self.has_reached_byte_limit();
             let flow =
                 break_if(is_last).map_break(|()| Interruption::Finished(Bytes::copy_from_slice(first.get_key())));
             let hidden_count = others.iter().take_while(|other| first.compare_key(other).is_eq()).count();
@@ -295,21 +304,32 @@ impl<'a> Scanner<'a> {
 
     /// Visits the entries of the first cursor that its next entry shows to precede all other cursors. They need no merge.
     #[inline]
-    fn visit_run(&mut self, visit: &mut impl FnMut(&RowBlock, usize) -> ControlFlow<()>) -> ControlFlow<Interruption> {
+    fn visit_run(
+        &mut self,
+        visit: &mut impl FnMut(&RowBlock, Range<usize>) -> ControlFlow<usize>,
+    ) -> ControlFlow<Interruption> {
         let [first, others @ ..] = &mut self.cursors[..] else { return ControlFlow::Continue(()) };
         let block = &*first.slice.block;
         if self.request.is_reverse || self.remaining_bytes == 0 || block.has_referenced_records() {
             return ControlFlow::Continue(());
         }
-        while first.index + 1 < first.slice.indexes.end {
-            let (index, next_prefix) = (first.index, block.get_key_prefix(first.index + 1));
-            if others.first().is_some_and(|other| next_prefix.compare(other.key_prefix, || Ordering::Equal).is_ge()) {
-                break;
-            }
-            (first.index, first.key_prefix) = (index + 1, next_prefix);
-            visit(block, index).map_break(|()| Interruption::Finished(Bytes::copy_from_slice(block.get_key(index))))?;
+        let is_first = |index: &usize| {
+            let precedes =
+                |other: &Cursor| block.get_key_prefix(*index).compare(other.key_prefix, || Ordering::Equal).is_lt();
+            others.first().is_none_or(precedes)
+        };
+        let last_index = first.slice.indexes.end - 1;
+        let end = match is_first(&last_index) {
+            true => last_index,
+            false => (first.index + 1..last_index).take_while(is_first).last().unwrap_or(first.index),
+        };
+        if end == first.index {
+            return ControlFlow::Continue(());
         }
-        ControlFlow::Continue(())
+        let flow = visit(block, first.index..end);
+        first.index = flow.break_value().map_or(end, |index| index + 1);
+        first.key_prefix = block.get_key_prefix(first.index);
+        flow.map_break(|index| Interruption::Finished(Bytes::copy_from_slice(block.get_key(index))))
     }
 
     /// The cursors after `index` are in order, and those before it do not follow it.
@@ -378,4 +398,13 @@ impl Cursor {
 #[inline]
 pub fn break_if(condition: bool) -> ControlFlow<()> {
     if condition { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+}
+
+#[inline]
+fn visit_each_entry(
+    block: &RowBlock,
+    mut indexes: Range<usize>,
+    visit: &mut impl FnMut(&RowBlock, usize) -> ControlFlow<()>,
+) -> ControlFlow<usize> {
+    indexes.try_for_each(|index| visit(block, index).map_break(|()| index))
 }

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::json::{Document, MemberFinder, ParsedValue, compare_values, find_quote_or_backslash, visit_members};
+use super::json::{
+    CandidateSearch, Document, MemberFinder, ParsedValue, compare_values, find_quote_or_backslash, visit_members,
+};
 use super::{Comparison, Value};
 
 /// What the lookup of one field costs, in bytes of text that could be scanned meanwhile.
@@ -100,7 +102,10 @@ struct SelectedMember<'a> {
 impl<'a> RowSelector<'a> {
     pub fn new(selection: &'a Selection) -> Self {
         let parse_operand = |filter: &'a FieldFilter| ParsedValue::new(str::from_utf8(&filter.operand).unwrap_or(""));
-        let filters = selection.filters.iter().map(|filter| (filter, parse_operand(filter))).collect();
+        let filters = Vec::from_iter(selection.filters.iter().map(|filter| (filter, parse_operand(filter))));
+        let finder = filters.first().map(|(filter, operand)| {
+            MemberFinder::new(&filter.path, operand.get_string().filter(|_| filter.comparison == Comparison::Equal))
+        });
         let members = match &selection.output {
             ScanOutput::Fields(paths) => Some(group_paths(&Vec::from_iter(paths.iter().map(Vec::as_slice)), 0)),
             ScanOutput::Rows | ScanOutput::Count => None,
@@ -113,21 +118,24 @@ impl<'a> RowSelector<'a> {
             has_last_row_passed: false,
             output: Vec::new(),
             filters,
-            finder: selection.filters.first().map(|filter| MemberFinder::new(&filter.path)),
+            finder,
             members,
             evaluated_bytes: 0,
         }
     }
 
-    /// `false` only if a row fails a filter. `bytes` contains its value.
+    /// The rows of `search` from offset `start` to before the returned offset fail a filter.
     #[inline]
-    pub fn may_pass(&mut self, bytes: &[u8]) -> bool {
-        let Some((finder, (filter, operand))) = self.finder.as_ref().zip(self.filters.first()) else { return true };
-        self.has_last_row_passed
-            || finder.may_have_member(bytes, |token| {
-                self.evaluated_bytes += LOOKUP_COST_BYTES + token.len();
-                passes_filter(token, filter, operand)
-            })
+    pub fn find_candidate(&mut self, search: &mut CandidateSearch<'_>, start: usize) -> usize {
+        match (&self.finder, self.filters.first()) {
+            (Some(finder), Some((filter, operand))) if !self.has_last_row_passed => {
+                finder.find_candidate(search, start, |token| {
+                    self.evaluated_bytes += LOOKUP_COST_BYTES + token.len();
+                    passes_filter(token, filter, operand)
+                })
+            }
+            _ => start,
+        }
     }
 
     /// The selected part of `value`, or `None` if its row fails a filter.
@@ -309,7 +317,7 @@ mod tests {
                 for text in
                     members.iter().flat_map(|first| members.iter().map(move |second| format!("{{{first},{second}}}")))
                 {
-                    if !selector.may_pass(text.as_bytes()) {
+                    if selector.find_candidate(&mut CandidateSearch::new(text.as_bytes()), 0) == text.len() {
                         excluded_count += 1;
                         assert_eq!(
                             selector.select_value(Value::Json(text.clone().into())),
@@ -321,6 +329,33 @@ mod tests {
             }
         }
         assert!(excluded_count > 50_000, "{excluded_count}");
+    }
+
+    #[test]
+    fn one_search_of_many_rows_finds_each_that_passes_whatever_precedes_it() {
+        let values = [r#"{"a":"x"}"#, r#"{"a":"xy"}"#, r#"{"\u0061":"x"}"#, r#"{"a":"\u0078"}"#, r#"{"a":1}"#, "{}"];
+        let keys = ["", "\"", r#""a"#, r#""a":"#, r#""a":""#, r#""a":7"#, "\\"];
+        let rows = Vec::from_iter(keys.iter().flat_map(|key| values.map(|value| (format!("{key}{value}"), value))));
+        let rows = Vec::from_iter(rows.iter().flat_map(|first| rows.iter().flat_map(move |second| [first, second])));
+        let bytes = Vec::from_iter(rows.iter().flat_map(|(entry, _)| entry.bytes()));
+        for (comparison, operand) in
+            [(Comparison::Equal, r#""x""#), (Comparison::Less, r#""xa""#), (Comparison::Equal, "1")]
+        {
+            let filter = FieldFilter::new("a", comparison, operand);
+            for filter in [filter.clone(), filter.keep_other_types()] {
+                let selection = Selection { filters: vec![filter], output: ScanOutput::Rows };
+                let (mut selector, mut search) = (RowSelector::new(&selection), CandidateSearch::new(&bytes));
+                let (mut start, mut excluded_count) = (0, 0);
+                for (entry, value) in &rows {
+                    if selector.find_candidate(&mut search, start) >= start + entry.len() {
+                        excluded_count += 1;
+                        assert_eq!(select_text(&selection, value), None, "{entry} at {start}, {selection:?}");
+                    }
+                    start += entry.len();
+                }
+                assert!(excluded_count > rows.len() / 20, "{excluded_count} of {}", rows.len());
+            }
+        }
     }
 
     #[test]

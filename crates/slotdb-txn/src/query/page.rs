@@ -2,8 +2,11 @@
 //!
 //! Invariant: the work for one page is bounded, however few rows its selection passes.
 
+use std::ops::{ControlFlow, Range};
+
 use slotdb_format::block::{RecordHeader, RecordRef, RowBlock};
 use slotdb_format::limits::MAX_PAGE_BYTES;
+use slotdb_format::model::json::CandidateSearch;
 use slotdb_format::model::{Row, RowSelector, ScanOutput, SelectedValue, Selection};
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::EncodedPage;
@@ -40,10 +43,28 @@ impl<'a> PageBuilder<'a> {
         }
     }
 
-    /// `false` only if the row at `index` of `block` fails a filter.
+    /// Calls `visit` with those of `indexes` whose entries may pass the filters, until it breaks.
     #[inline]
-    pub fn may_pass(&mut self, block: &RowBlock, index: usize) -> bool {
-        self.selector.as_mut().is_none_or(|selector| selector.may_pass(block.get_encoded_entry(index)))
+    pub fn visit_candidates(
+        &mut self,
+        block: &RowBlock,
+        indexes: Range<usize>,
+        mut visit: impl FnMut(&mut Self, usize) -> ControlFlow<()>,
+    ) -> ControlFlow<usize> {
+        let bytes = block.get_encoded_entries(indexes.clone());
+        let (mut search, mut start) = (CandidateSearch::new(bytes), 0);
+        for index in indexes {
+            let candidate =
+                self.selector.as_mut().map_or(start, |selector| selector.find_candidate(&mut search, start));
+            if candidate == bytes.len() {
+                break;
+            }
+            start += block.get_encoded_entry(index).len();
+            if candidate < start {
+                visit(self, index).map_break(|()| index)?;
+            }
+        }
+        ControlFlow::Continue(())
     }
 
     /// Examines the entry at `index` of `block`, which is a row at the snapshot's time.
@@ -54,7 +75,7 @@ impl<'a> PageBuilder<'a> {
             return self.page.append_encoded_row(block.get_encoded_entry(index), visible_until);
         };
         if !self.reads_values {
-            if !self.count_row(visible_until)
+            if !self.count_rows(1, visible_until)
                 && let Some(RecordHeader { version, expires_at, .. }) = block.get_header(index)
             {
                 self.page.append_json_row(block.get_key(index), b"{}", version, expires_at);
@@ -69,7 +90,7 @@ impl<'a> PageBuilder<'a> {
                 Some(SelectedValue::Fields(text)) => {
                     self.page.append_json_row(block.get_key(index), text, version, expires_at)
                 }
-                Some(SelectedValue::Whole) if self.page.counted_rows.is_some() => _ = self.count_row(visible_until),
+                Some(SelectedValue::Whole) if self.page.counted_rows.is_some() => _ = self.count_rows(1, visible_until),
                 Some(SelectedValue::Whole) => {
                     self.page.append_encoded_row(block.get_encoded_entry(index), visible_until)
                 }
@@ -83,16 +104,16 @@ impl<'a> PageBuilder<'a> {
             let Some(value) = selector.select_value(row.value) else { return };
             row.value = value;
         }
-        if !self.count_row(row.expires_at.unwrap_or(Timestamp(u64::MAX))) {
+        if !self.count_rows(1, row.expires_at.unwrap_or(Timestamp(u64::MAX))) {
             self.page.append_row(&row);
         }
     }
 
     /// Returns `false` unless the scan is a count.
     #[inline]
-    pub fn count_row(&mut self, visible_until: Timestamp) -> bool {
-        let Some(row_count) = &mut self.page.counted_rows else { return false };
-        *row_count += 1;
+    pub fn count_rows(&mut self, row_count: usize, visible_until: Timestamp) -> bool {
+        let Some(counted_rows) = &mut self.page.counted_rows else { return false };
+        *counted_rows += row_count as u64;
         self.page.visible_until = self.page.visible_until.min(visible_until);
         true
     }

@@ -1,6 +1,6 @@
 //! One page of a table or of an index.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use futures::future::try_join_all;
 use slotdb_format::block::{Record, RowBlock};
@@ -107,25 +107,28 @@ impl Snapshot {
         let reader = if builder.reads_values { header_reader.0 } else { &header_reader };
         let (mut scanner, mut is_reserved) = (self.create_merging_scanner(reader, request, unfolded), true);
         let last_key = if builder.page.counted_rows.is_some() && !builder.reads_values {
-            let count = |block: &RowBlock, index| {
-                if self.time < block.get_visible_until(index) {
-                    builder.count_row(block.get_visible_until(index));
-                }
+            let count = |block: &RowBlock, indexes| {
+                let (row_count, visible_until) = block.count_rows(indexes, self.time);
+                builder.count_rows(row_count, visible_until);
                 ControlFlow::Continue(())
             };
-            scanner.visit_entries(count).await?
+            scanner.visit_ranges(count).await?
         } else {
-            let visit = |block: &RowBlock, index| {
-                if self.time < block.get_visible_until(index) && builder.may_pass(block, index) {
-                    is_reserved = builder.page.counted_rows.is_some()
-                        || reserve_bytes(builder.page.get_size_bytes() + block.get_encoded_entry(index).len());
-                    if is_reserved {
-                        builder.add_entry(block, index);
+            let visit = |block: &RowBlock, indexes: Range<usize>| {
+                let last_index = indexes.end - 1;
+                builder.visit_candidates(block, indexes, |builder, index| {
+                    if self.time < block.get_visible_until(index) {
+                        is_reserved = builder.page.counted_rows.is_some()
+                            || reserve_bytes(builder.page.get_size_bytes() + block.get_encoded_entry(index).len());
+                        if is_reserved {
+                            builder.add_entry(block, index);
+                        }
                     }
-                }
-                break_if(!is_reserved || builder.is_full())
+                    break_if(!is_reserved || builder.is_full())
+                })?;
+                break_if(builder.is_full()).map_break(|()| last_index)
             };
-            scanner.visit_entries(visit).await?
+            scanner.visit_ranges(visit).await?
         };
         if !is_reserved {
             return Err(Refusal::Overloaded.into());

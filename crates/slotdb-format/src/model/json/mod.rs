@@ -19,6 +19,7 @@ pub use self::document::{Document, EditError};
 pub use self::edit::EditFailure;
 pub(crate) use self::object::find_quote_or_backslash;
 pub use self::object::visit_members;
+pub use self::prefilter::CandidateSearch;
 pub(crate) use self::prefilter::MemberFinder;
 use self::tokens::decode_string;
 pub use self::validation::{decode_text, validate_text};
