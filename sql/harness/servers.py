@@ -35,6 +35,7 @@ class Server:
 class Cluster:
     nodes: list[Server]
     flags: list[str]
+    bucket_flags: list[str]
     directory: Path
 
     def run_command(self, *arguments: str | Path, input_text: str | None = None) -> str:
@@ -77,16 +78,20 @@ def run_server(*command: str | Path) -> Iterator[Server]:
 
 
 @contextmanager
-def run_cluster(directory: Path, node_count: int = 3, security_directory: Path | None = None) -> Iterator[Cluster]:
+def run_cluster(
+    directory: Path, node_count: int = 3, security_directory: Path | None = None, storage_profile: str = "none"
+) -> Iterator[Cluster]:
     with ExitStack() as stack:
-        emulator = stack.enter_context(run_server(SLOTDB, "emulator", "--listen=127.0.0.1:0", "--storage-profile=none"))
-        command = [SLOTDB, "serve", "--bucket=s3://test/db", f"--endpoint={emulator.address}", "--listen=127.0.0.1:0"]
+        emulator_flags = ["--listen=127.0.0.1:0", f"--storage-profile={storage_profile}"]
+        emulator = stack.enter_context(run_server(SLOTDB, "emulator", *emulator_flags))
+        bucket_flags = ["--bucket=s3://test/db", f"--endpoint={emulator.address}"]
+        command = [SLOTDB, "serve", *bucket_flags, "--listen=127.0.0.1:0"]
         flags = [f"--timeout-ms={TIMEOUT_SECONDS * 1000}"]
         if security_directory:
             command.append(f"--security-directory={security_directory}")
             flags += [f"--ca-certificate={security_directory}/ca.pem", f"--token-file={security_directory}/admin.token"]
         nodes = [stack.enter_context(run_server(*command, "--no-http")) for _ in range(node_count)]
-        yield Cluster(nodes, ["--nodes=" + ",".join(node.address for node in nodes), *flags], directory)
+        yield Cluster(nodes, ["--nodes=" + ",".join(node.address for node in nodes), *flags], bucket_flags, directory)
 
 
 @contextmanager

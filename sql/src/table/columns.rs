@@ -9,10 +9,11 @@ use std::collections::HashMap;
 use datafusion::arrow::datatypes::{DataType, Field, TimeUnit};
 use slotdb::limits::MAX_DECIMAL_DIGITS;
 use slotdb::model::KeyPartRef;
+use slotdb::model::json::visit_members;
 use slotdb::{DeclaredField, FieldType, Row, Value};
 
 use crate::error::{ErrorKind, Result, SqlError};
-use crate::json::{ScaledNumber, visit_members};
+use crate::json::ScaledNumber;
 
 /// Bounds the schema of a table whose member names are data. The most frequent fields are kept.
 const MAX_FIELD_COLUMNS: usize = 1000;
@@ -141,9 +142,13 @@ impl Sample {
 }
 
 /// Calls `visit` with the name and the JSON text of each top-level field of `row`.
-pub fn visit_fields<'a>(row: &'a Row, visit: impl FnMut(&str, &'a str)) -> Result<()> {
+fn visit_fields<'a>(row: &'a Row, mut visit: impl FnMut(&str, &'a str)) -> Result<()> {
     let Value::Json(bytes) = &row.value else { return Ok(()) };
-    let is_valid = str::from_utf8(bytes).is_ok_and(|text| visit_members(text, visit).is_ok());
+    let mut is_valid = true;
+    visit_members(bytes, |name, text| match (str::from_utf8(name), str::from_utf8(text)) {
+        (Ok(name), Ok(text)) => visit(name, text),
+        _ => is_valid = false,
+    });
     is_valid.then_some(()).ok_or_else(|| create_json_error(row))
 }
 
