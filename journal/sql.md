@@ -141,3 +141,31 @@ The search is bound by two vector searches of each row, for a backslash and for 
 
 `--neighbour reports` at scale 0.3 of the national preset, on an idle machine: hold p99 41.6, 40.7 and 40.5 alone, and 48.7, 42.4 and 43.1 beside it, so the bound of 15 ms is met at that scale.
 The neighbour took about five cores of one node. It sends filtered counts over HTTP, not SQL, and higher scales were not run.
+
+## Blocks instead of rows
+
+Profiles of one node, with the orders in one run. A count spent 25% in the loop over rows, and the rest on finding each of its 24,000 blocks. A search spent 73% on its calls for each row:
+one search for a backslash, one for the name, and one for the end of the string.
+
+The scanner now gives its visitor each range of a block that needs no merge. A block knows whether all its entries are rows without an expiry, so a count adds the range's length.
+A filter searches the range's bytes once for a backslash and once for the name, keeps both results until it has passed them, and compares an expected string in place.
+Keys and versions lie between the values, and can only add candidates.
+
+Old and new nodes on one bucket, alternating with PostgreSQL on the same 4 cores. Medians of nine, in ms:
+
+| Report | Node CPU, before | After | Time, before | After | PostgreSQL |
+|---|---|---|---|---|---|
+| Count | 75 | 57 | 31 | 27 | 54 |
+| Search | 331 | 214 | 106 | 73 | 179 |
+
+A wrong guess: that the earlier ratios of 0.7 were the node's alone. At a load of 130, even with nice -19, these two took 40 and 115 ms for the same CPU time, against PostgreSQL's 63 and 211.
+With all servers at real-time priority the ranges shrank to a tenth, and the old count was already at 0.57. The table has those runs.
+
+The sample then got the scan's parser in place of `serde_json`, which was not timed by itself. The final ratios are 0.50 for the count, 0.41 for the search, 0.63 for the indexed sum, 0.29 for the revenue and 0.25 for the join.
+
+What remains:
+
+- A count costs 2.4 µs a block, spread over the cache (16%), the copy and comparison of the block's last key (15%), the block's bounds (10%) and the indexes (10%). The scanner finds each next block by key.
+  A cursor that kept its table and block number would save all but the first. About 10 ms of CPU in `slotdb-sql`, mostly the sample, come on top.
+- A search spends 24% in the pass that first reads the 400 MB, and 28% in the search for the name, which must stop in every row, because a value of another type is an error.
+- Where runs of similar size interleave, a range is one row, and neither change gains anything. That case was not timed.
