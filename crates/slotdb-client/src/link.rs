@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use slotdb_format::ids::ConnectionId;
+use slotdb_format::retry::get_retry_delay;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::ClientRequest;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -18,8 +19,7 @@ use super::{Client, ClientOutput, CloseReason, RefusalReason};
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_millis(150);
 /// Timeouts double up to these. A client that knows only one node starts there, as it has no alternative.
 pub(super) const MAX_CONNECT_TIMEOUT: Duration = CONNECT_TIMEOUT.saturating_mul(16);
-const MAX_BACKOFF_DOUBLINGS: usize = 4;
-const MIN_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF_DOUBLINGS: usize = 5;
 /// How long a node that is being left may answer the requests in flight, which are otherwise ambiguous.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(20);
 
@@ -296,7 +296,7 @@ impl Link {
         if !self.failure_count.is_multiple_of(self.node_order.len()) {
             return None;
         }
-        let backoff = MIN_BACKOFF * (1 << (self.get_round_count() - 1).min(MAX_BACKOFF_DOUBLINGS));
+        let backoff = get_retry_delay(self.get_round_count().min(MAX_BACKOFF_DOUBLINGS) as u32);
         let jitter_percent = xxh3_64_with_seed(&self.seed.to_be_bytes(), self.connection_id.0) % 100;
         self.state = State::Closed { backoff_end: now + backoff + backoff * jitter_percent as u32 / 100 };
         // The round may have started before the last handshake, and so have omitted that node.

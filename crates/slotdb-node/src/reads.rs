@@ -21,14 +21,13 @@ use tokio::task::coop::unconstrained;
 use crate::clients::SharedOutput;
 use crate::context::Context;
 use crate::inputs::Event;
+use crate::read_executor::MAX_INLINE_DURATION;
 use crate::read_executor::{Permits, ReadQueue, ReadQueues};
 
 /// A snapshot keeps memory layers alive, so a read that waits longer for permits takes a new one afterwards.
 pub const MAX_SNAPSHOT_WAIT: Duration = Duration::from_millis(500);
 /// What a read of history takes of its connection's permits for costly reads.
 const HISTORY_READ_BYTES: usize = 2 * MAX_PAGE_BYTES;
-/// How long a connection's task may execute the reads of one run of frames.
-const MAX_INLINE_DURATION: Duration = Duration::from_millis(2);
 /// How long one worker executes the reads that the node's thread has released, before it shares them out.
 const MAX_FAN_OUT_DURATION: Duration = Duration::from_micros(500);
 

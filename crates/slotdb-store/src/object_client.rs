@@ -30,14 +30,14 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::bucket::counters::RequestCounters;
-use crate::bucket::pacing::Pace;
+use crate::bucket::pacing::{MIN_WINDOW_UPLOAD_BYTES, Pace};
 use crate::bucket::rate_limits::{RateLimits, RequestClass};
 use crate::bucket::retry::{Access, Backoff, attempt_put, retry_transient_errors};
 use crate::bucket::{parse_inbox_path, to_stored_object};
 use crate::deletion::delete_paths;
 use crate::hedge::GetHedger;
 use crate::read_budgets::ReadBudgets;
-use crate::transfer_window::{MIN_WINDOW_UPLOAD_BYTES, TransferWindows};
+use crate::transfer_window::TransferWindows;
 use crate::zonal::{ZonalBuckets, parse_url_path};
 use crate::{Bucket, BucketError};
 

@@ -23,8 +23,6 @@ const MIN_RATE_SAMPLE_BYTES: u64 = 256 << 10;
 const MEAN_SAMPLE_COUNT: u32 = 16;
 /// What one transfer adds to the window, or takes from it.
 const STEP: f64 = 0.5;
-/// A smaller upload is soon over, and a checkpoint may be waiting for it.
-pub(crate) const MIN_WINDOW_UPLOAD_BYTES: u64 = 4 << 20;
 
 #[derive(Debug)]
 pub(crate) struct TransferWindows {

@@ -12,7 +12,6 @@ use crate::call::{Call, CallResult};
 use crate::error::ApiError;
 
 pub const OPENAPI_DOCUMENT: &str = include_str!("../../openapi.json");
-const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer than a takeover, so that a leader's failure does not remove all nodes from a load balancer.
 const MAX_READY_STALENESS_MS: u64 = 5000;
 
@@ -71,8 +70,10 @@ pub async fn get_openapi(_: Call) -> CallResult {
 }
 
 /// Bypasses the client, whose queue is full just when the status matters most.
+/// A node whose thread is silent for longer than the staleness limit is not ready, whatever it would answer.
 async fn read_status(call: &Call) -> Result<NodeStatus, ApiError> {
-    let result = tokio::time::timeout(STATUS_TIMEOUT, call.context.node.get_status()).await;
+    let result =
+        tokio::time::timeout(Duration::from_millis(MAX_READY_STALENESS_MS), call.context.node.get_status()).await;
     let result = result.map_err(|_| ApiError::for_unavailability("the node's thread does not respond"))?;
     result.map_err(|error| ApiError::for_unavailability(error.to_string()))
 }

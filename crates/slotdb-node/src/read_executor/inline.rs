@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 /// Reads may occupy one in this many parts of a thread's time.
 const THREAD_SHARE_DIVISOR: u64 = 2;
-/// How far ahead of that share they may run.
-const MAX_BURST: Duration = Duration::from_millis(2);
+/// How far ahead of that share they may run, and so how long the reads of one run of frames may take.
+pub const MAX_INLINE_DURATION: Duration = Duration::from_millis(2);
 
 /// A rate limiter of one thread, in the form of a virtual clock that each read advances.
 #[repr(align(64))]
@@ -25,7 +25,7 @@ impl InlineBudget {
     /// The second half of a burst is for a connection that `is_light`.
     pub fn is_available(&self, now: Instant, is_light: impl FnOnce() -> bool) -> bool {
         let is_within = |burst| self.next_allowed_ns.load(Relaxed) < self.convert_instant(now + burst);
-        is_within(MAX_BURST / 2) || (is_within(MAX_BURST) && is_light())
+        is_within(MAX_INLINE_DURATION / 2) || (is_within(MAX_INLINE_DURATION) && is_light())
     }
 
     pub fn charge_interval(&self, start: Instant, end: Instant) {

@@ -15,6 +15,8 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+/// A smaller upload is soon over, and a checkpoint may be waiting for it.
+pub(crate) const MIN_WINDOW_UPLOAD_BYTES: u64 = 4 << 20;
 /// The pace without a backlog. It is above the rate at which a route counts as slow.
 const MIN_BYTES_PER_SECOND: f64 = 64e6;
 /// From this share of the limit on unsaved state, nothing is paced.

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use slotdb_format::latency::MIN_HEDGE_DELAY;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -16,8 +17,6 @@ use super::BucketError;
 /// Requests per second. The high end means no limit.
 const RATE_RANGE: RangeInclusive<f64> = 100.0..=UNLIMITED_RATE;
 const UNLIMITED_RATE: f64 = 20_000.0;
-/// A request that is this late keeps its turn, so that the timer's resolution does not lower the rate.
-const BURST_DURATION: Duration = Duration::from_millis(10);
 
 /// One refusal in 4, so that these requests are not limited while client reads keep the store at one in 8.
 const URGENT_STEPS: RateSteps = RateSteps { increase: 8.0, decrease: 24.0 };
@@ -145,7 +144,8 @@ impl RateLimiter {
         }
         let mut next_allowed_at = self.next_allowed_at.lock().await;
         let now = Instant::now();
-        let allowed_at = next_allowed_at.filter(|allowed_at| now < *allowed_at + BURST_DURATION).unwrap_or(now);
+        // A request keeps its turn for as long as a thread can be left unscheduled, so that this does not lower the rate.
+        let allowed_at = next_allowed_at.filter(|allowed_at| now < *allowed_at + MIN_HEDGE_DELAY).unwrap_or(now);
         if allowed_at > now {
             sleep_until(allowed_at).await;
         }

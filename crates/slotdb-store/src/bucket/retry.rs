@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, PutPayload};
+use slotdb_format::retry::get_retry_delay;
 use slotdb_format::store::PutCondition;
 use slotdb_format::time::KEY_WRITE_INTERVAL;
 use tokio::time::Instant;
@@ -17,7 +18,8 @@ use super::{BucketError, to_put_error, to_put_mode};
 
 /// Counts from the first failure, so that an attempt that stalled for longer is retried too.
 pub const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
-const FIRST_DELAY: Duration = Duration::from_millis(50);
+/// The first delays of the schedule are shorter than a request to the store.
+const SKIPPED_RETRY_COUNT: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Access {
@@ -56,12 +58,12 @@ pub(crate) async fn retry_request<T, F: Future<Output = Result<T, BucketError>>>
 pub(crate) struct Backoff {
     access: Access,
     first_failure_at: Option<Instant>,
-    delay: Duration,
+    retry_count: u32,
 }
 
 impl Backoff {
     pub fn new(access: Access) -> Self {
-        Self { access, first_failure_at: None, delay: Duration::ZERO }
+        Self { access, first_failure_at: None, retry_count: SKIPPED_RETRY_COUNT }
     }
 
     /// Returns `error` if no further attempt should be made.
@@ -71,9 +73,10 @@ impl Backoff {
             return Err(error);
         }
         tracing::debug!(%error, "retrying a store request");
-        self.delay = (self.delay * 2).clamp(FIRST_DELAY, KEY_WRITE_INTERVAL);
+        let max_delay = get_retry_delay(self.retry_count);
+        self.retry_count += 1;
         let is_key_limited = self.access == Access::Write && error.is_key_limited();
-        let delay = if is_key_limited { KEY_WRITE_INTERVAL } else { self.delay.mul_f64(rand::random_range(0.5..1.0)) };
+        let delay = if is_key_limited { KEY_WRITE_INTERVAL } else { max_delay.mul_f64(rand::random_range(0.5..1.0)) };
         tokio::time::sleep(delay).await;
         Ok(())
     }

@@ -25,13 +25,13 @@ use super::counters::RequestCounters;
 use super::http_client::{create_http_client, is_loopback_host};
 use super::http_errors::{add_causes, create_invalid_request_error};
 use super::listing::omit_foreign_keys;
+use super::pacing::MIN_WINDOW_UPLOAD_BYTES;
 use super::pacing::Pace;
 use super::request_kind::RequestKind;
 use super::responses::{check_not_found, check_redirect, redact_response};
 use super::signature::{renew_azure_signature, renew_s3_signature};
 use super::store_clock::StoreClock;
 use super::success::ExpectedResponse;
-use crate::transfer_window::MIN_WINDOW_UPLOAD_BYTES;
 
 /// The progress of an upload is not visible, so its timeout grows with its size at this rate.
 const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 5e5;
