@@ -8,7 +8,7 @@ use slotdb_format::time::Instant;
 
 use super::announcer::Announcer;
 use super::link_delay::{CommitTimes, LinkDelay};
-use super::relays::{Delivery, RelayCandidate, get_direct_count};
+use super::relays::{Delivery, MAX_DIRECT_FACTOR, RelayCandidate, get_direct_count, get_max_relay_delay};
 use crate::election::timeouts::{PeerDelay, Timeouts};
 use crate::node::effects::Effects;
 use crate::replica::Replica;
@@ -34,6 +34,8 @@ struct FollowerLink {
     sent_position: Position,
     delivery: Delivery,
     link_delay: LinkDelay,
+    /// From its latest load report. It does not depend on how the follower gets the stream.
+    queueing_delay: Option<Duration>,
     /// In its latest heartbeat.
     sent_rank: Option<u32>,
     answered_ping_sent_at: Instant,
@@ -175,6 +177,7 @@ impl Followers {
                 sent_position: position,
                 delivery,
                 link_delay: LinkDelay::default(),
+                queueing_delay: None,
                 sent_rank: None,
                 answered_ping_sent_at: Instant(0),
                 is_store_lost: false,
@@ -206,6 +209,12 @@ impl Followers {
         }
     }
 
+    pub fn record_queueing_delay(&mut self, link: PeerLink, delay: Duration) {
+        if let Some(follower) = self.links.iter_mut().find(|follower| follower.link == link) {
+            follower.queueing_delay = Some(delay);
+        }
+    }
+
     pub fn record_access(&mut self, link: Option<PeerLink>, report: AccessReport) {
         if report == AccessReport::DutyFailed {
             self.is_duty_declined |= link == self.checkpointer;
@@ -233,7 +242,8 @@ impl Followers {
 
     /// Empty if the leader should stream to `receiver` itself.
     fn list_relay_candidates(&self, now: Instant, receiver: &FollowerLink) -> Vec<RelayCandidate> {
-        let direct = self.iter_ranked(now).take(get_direct_count(self.links.len(), self.min_direct_count));
+        let direct_count = get_direct_count(self.links.len(), self.min_direct_count);
+        let direct = self.iter_ranked(now).take(direct_count);
         if direct.clone().any(|follower| follower.link == receiver.link) {
             return Vec::new();
         }
@@ -247,7 +257,16 @@ impl Followers {
             receiver_count: self.links.iter().filter(|follower| follower.delivery.relay == Some(relay.link)).count(),
             is_busy: relay.delivery.is_lagging(now) || self.checkpointer == Some(relay.link),
         };
-        live_relays.map(create_candidate).collect()
+        let shared_delay = self.iter_ranked(now).filter_map(|follower| follower.queueing_delay).min();
+        let is_fast = |relay: &&FollowerLink| {
+            let own_delay = relay.queueing_delay.unwrap_or_default().saturating_sub(shared_delay.unwrap_or_default());
+            own_delay <= get_max_relay_delay(receiver.delivery.relay == Some(relay.link))
+        };
+        let other_direct =
+            self.links.iter().filter(|other| other.delivery.relay.is_none() && other.link != receiver.link);
+        let may_avoid_slow =
+            other_direct.count() < direct_count * MAX_DIRECT_FACTOR || live_relays.clone().any(|relay| is_fast(&relay));
+        live_relays.filter(|relay| is_fast(relay) || !may_avoid_slow).map(create_candidate).collect()
     }
 
     /// The subscribers of a failed relay get the stream from the leader until their next ping, from the position of
@@ -455,6 +474,34 @@ mod tests {
             followers.record_access(followers.checkpointer, AccessReport::DutyFailed);
             links.iter().position(|link| followers.checkpointer == Some(*link))
         })
+    }
+
+    /// Two of `follower_count` followers can relay. They report each pair of `relay_delays_ms` in turn, and the others
+    /// `other_delay_ms`. Returns how many the leader streams to in the end, and how many each relay does.
+    fn count_receivers(follower_count: u64, relay_delays_ms: &[[u64; 2]], other_delay_ms: u64) -> [usize; 3] {
+        let (mut followers, get_link) =
+            (Followers::new(Instant(0), 2), |number| PeerLink::Inbound(ConnectionId(number)));
+        for delays_ms in relay_delays_ms.iter().flat_map(|delays_ms| [delays_ms; 2]) {
+            for number in 0..follower_count {
+                let ping = (String::new(), Duration::from_millis(10));
+                followers.record_ping(Instant(0), get_link(number), ping, Position(0), Position(0));
+                let delay_ms = delays_ms.get(number as usize).copied().unwrap_or(other_delay_ms);
+                followers.record_queueing_delay(get_link(number), Duration::from_millis(delay_ms));
+            }
+        }
+        [None, Some(get_link(0)), Some(get_link(1))]
+            .map(|relay| followers.links.iter().filter(|follower| follower.delivery.relay == relay).count())
+    }
+
+    #[test]
+    fn slow_follower_relays_only_if_the_leader_streams_to_too_many() {
+        assert_eq!(count_receivers(6, &[[1, 1], [20, 1]], 1), [2, 0, 4]);
+        assert_eq!(count_receivers(6, &[[1, 1], [20, 20]], 1), [6, 0, 0]);
+        assert_eq!(count_receivers(8, &[[1, 1], [20, 20]], 1)[0], 6);
+        assert_eq!(count_receivers(6, &[[20, 20], [1, 1]], 1), [2, 2, 2]);
+        // A delay that all followers share is the leader's, and a small one does not cost a relay its subscribers.
+        assert_eq!(count_receivers(6, &[[20, 20]], 20), [2, 2, 2]);
+        assert_eq!(count_receivers(6, &[[1, 1], [9, 1]], 1), [2, 2, 2]);
     }
 
     #[test]

@@ -241,6 +241,10 @@ impl Leader {
         self.followers.send_heartbeat(now, (link, sent_at), &self.config.address, progress, timeouts, effects);
     }
 
+    pub fn record_queueing_delay(&mut self, link: PeerLink, delay: Duration) {
+        self.followers.record_queueing_delay(link, delay);
+    }
+
     pub fn list_node_addresses(&self) -> Vec<String> {
         self.followers.list_node_addresses(&self.config.address)
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use slotdb_format::ids::Position;
 use slotdb_format::time::Instant;
+use slotdb_log::MAX_LINK_DELAY;
 
 use crate::PeerLink;
 
@@ -15,6 +16,15 @@ use crate::PeerLink;
 const MAX_LAG: Duration = Duration::from_millis(120);
 /// The time that a new relay has to deliver.
 const MIN_ASSIGNMENT_DURATION: Duration = Duration::from_millis(300);
+
+/// To avoid slow relays, the leader streams to at most this multiple of [`get_direct_count`].
+pub(super) const MAX_DIRECT_FACTOR: usize = 3;
+
+/// By how much a relay's queueing delay may exceed the lowest of all followers. Each verdict of its subscribers waits
+/// that long. A change of relay costs a handshake, so the current one is allowed more.
+pub(super) fn get_max_relay_delay(is_current: bool) -> Duration {
+    MAX_LINK_DELAY / if is_current { 2 } else { 4 }
+}
 
 /// How many followers, in order of rank, get the stream from the leader itself.
 pub(super) fn get_direct_count(follower_count: usize, min_direct_count: usize) -> usize {

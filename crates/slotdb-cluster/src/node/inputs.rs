@@ -75,6 +75,9 @@ impl Node {
                 }
             }
             Input::Peer { link, message: PeerMessage::ReportLoad(report) } => {
+                if let Role::Leader(leader) = &mut self.role {
+                    leader.record_queueing_delay(link, report.queueing_delay);
+                }
                 self.advisor.handle_report(instant, link, report, &mut self.effects)
             }
             Input::Peer { message: PeerMessage::AssignLoad(assignment), .. } => {
