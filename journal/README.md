@@ -8,6 +8,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [When slots start and what they repeat](slot-policy.md)
 - [One slot a millisecond, and one budget](slot-rate.md)
 - [Small slots under a high load](slot-size.md)
+- [The leader's pipeline](leader-pipeline.md)
 - [The write path of the national on-sale](write-path.md)
 - [Flat batches and layers that adopt them](flat-batches.md)
 - [How a client gets its verdict](verdicts-from-the-log.md)

@@ -15,7 +15,7 @@ const ZSTD_LEVEL: i32 = 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PayloadCodec {
     Lz4,
-    /// A fifth smaller for the keys of an on-sale, at three times the CPU time. See `journal/leader-pipeline.md`.
+    /// Slower, and a fifth smaller for the entries of an on-sale. See `journal/leader-pipeline.md`.
     Zstd,
 }
 

@@ -13,7 +13,7 @@ use super::queued::QueuedSubmission;
 use crate::sequencer::{EntryPreparer, KeyProber, PreparedEntries, ProbeGroup};
 use crate::{KeyProbe, Sequencer};
 
-/// A job takes arrivals until it has this many bytes, about a quarter of a millisecond of work.
+/// A job takes arrivals until it has this many bytes, which is 0.25 ms of work for plain inserts and 2.5 ms for an on-sale.
 pub(super) const JOB_BYTES: usize = 96 << 10;
 /// The rows of a longer transaction do not stay in the cache until it runs.
 const MAX_PREFETCHED_MUTATIONS: usize = 32;

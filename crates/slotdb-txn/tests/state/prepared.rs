@@ -303,7 +303,7 @@ fn batch_waits_for_its_stages_behind_one_that_assumes_no_time() {
     scenario.sequence_operations([hold_seats([1])]);
     scenario.time.0 += 5;
     scenario.submit_operations([insert_seat(0, &format!("\"{}\"", "x".repeat(5000)))]);
-    // While a job runs, only a full one starts.
+    // While a job runs, a few submissions would start no other.
     scenario.submit_operations((2..402).map(|key| write_rows([put_seat(key, &"1".repeat(250))])));
     assert_eq!(scenario.jobs.len(), 2);
     scenario.send_command(Command::CloseBatch);
