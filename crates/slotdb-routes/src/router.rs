@@ -89,18 +89,19 @@ impl Router {
         (first, mut used_routes): (Option<Attempt>, Vec<Route>),
         start_attempt: &impl Fn(Route) -> F,
     ) -> Option<(T, Option<Attempt>)> {
-        let mut start_repeat = |is_late: bool| {
-            // A late read goes round the routes again, since each of its attempts may have met a sporadic stall.
-            let may_reuse = is_late && request.is_read() && used_routes.len() > 1;
+        let mut start_repeat = |is_late: bool, depends_on_peer: bool| {
+            // A late read goes round the routes again, since each of its attempts may have met a sporadic stall. So does
+            // a write that has failed directly while its first attempt waits for a peer, which may have stopped.
+            let may_reuse = is_late && (request.is_read() || depends_on_peer) && used_routes.len() > 1;
             let record =
                 self.selector.lock().start_repeat(self.clock.read_clock(), request, (&used_routes, may_reuse))?;
             used_routes.push(record.route.clone());
             Some(Attempt { router: self.clone(), request: request.clone(), record, response: None }.run(start_attempt))
         };
         let mut attempts = FuturesUnordered::new();
-        attempts.push(first.map(|attempt| attempt.run(start_attempt)).or_else(|| start_repeat(false))?);
+        attempts.push(first.map(|attempt| attempt.run(start_attempt)).or_else(|| start_repeat(false, false))?);
         let (mut failure, mut delay) = (None, self.selector.lock().get_hedge_delay(request));
-        let mut has_first_failed = false;
+        let (mut has_first_failed, mut has_direct_failed) = (false, false);
         loop {
             let (is_repeat_due, is_late) = match select(attempts.next(), self.clock.start_timer(delay)).await {
                 Either::Left((Some((value, attempt)), _)) if attempt.has_answer() => {
@@ -109,6 +110,7 @@ impl Router {
                 Either::Left((result, _)) => {
                     let (value, attempt) = result.expect("an attempt is running");
                     has_first_failed |= !attempt.record.is_own_repeat;
+                    has_direct_failed |= attempt.record.route == Route::Direct;
                     if failure.is_none() || attempt.record.route == Route::Direct {
                         failure = Some(value);
                     }
@@ -119,10 +121,11 @@ impl Router {
                 }
                 Either::Right(_) => (true, true),
             };
-            if is_late && attempts.len() > 1 {
+            let depends_on_peer = has_direct_failed && !has_first_failed;
+            if is_late && (attempts.len() > 1 || depends_on_peer) {
                 delay = delay.max((delay * 2).min(FAILURE_RETENTION / 4));
             }
-            match is_repeat_due.then(|| start_repeat(is_late)).flatten() {
+            match is_repeat_due.then(|| start_repeat(is_late, depends_on_peer)).flatten() {
                 Some(attempt) => attempts.push(attempt),
                 // The caller's next attempt must not wait for a silent peer.
                 None if has_first_failed || attempts.is_empty() => return failure.map(|value| (value, None)),
@@ -186,5 +189,51 @@ impl Drop for Attempt {
     fn drop(&mut self) {
         let now = self.router.clock.read_clock();
         self.router.selector.lock().finish_attempt(now, (&self.request, &self.record), self.response);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::sync::atomic::AtomicU32;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use slotdb_format::store::PutCondition;
+    use slotdb_format::store_proxy::{BucketId, ProxyOperation, ProxyRequest};
+
+    use super::*;
+
+    /// Its first timers fire at once, and the others never.
+    #[derive(Default)]
+    struct EagerClock {
+        timer_count: AtomicU32,
+    }
+
+    impl RouteClock for EagerClock {
+        fn read_clock(&self) -> Instant {
+            Instant(0)
+        }
+
+        fn start_timer(&self, _: Duration) -> BoxFuture<'static, ()> {
+            if self.timer_count.fetch_add(1, Relaxed) < 20 { async {}.boxed() } else { pending().boxed() }
+        }
+    }
+
+    #[test]
+    fn upload_that_waits_for_a_silent_peer_repeats_a_failed_direct_attempt() {
+        let (router, failure_count) = (Router::new(EagerClock::default()), Cell::new(0));
+        let condition = PutCondition::Overwrite;
+        let operation = ProxyOperation::Put { path: "tables/1".to_owned(), chunks: Vec::new(), condition };
+        let request = RequestInfo::new(&ProxyRequest { bucket_id: BucketId::Regional, is_bulk: true, operation });
+        let run_attempt = async |route| match route {
+            Route::Peer(_) => pending().await,
+            Route::Direct if failure_count.replace(failure_count.get() + 1) < 2 => (Outcome::Failed, false),
+            Route::Direct => (Outcome::Answered, true),
+        };
+        let upload = || router.execute_request(request.clone(), run_attempt).now_or_never().map(|(is_done, _)| is_done);
+        assert_eq!(upload(), Some(false));
+        // The caller's repeat starts at the peer.
+        router.synchronize_node(["a"].into_iter());
+        assert_eq!(upload(), Some(true));
     }
 }
