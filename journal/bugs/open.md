@@ -5,8 +5,9 @@
 | Script | Cause | Next step |
 |---|---|---|
 | `slotdb-audit run --storage-profile slow`: 3 of 20 runs on a loaded machine stalled for 6.4 to 11.2 s beside a healthy node; the limit is 6 s | Start-up, the lease rule and takeovers add up, and a candidate whose fences mostly hang is kept | Replacing that candidate was tried and undone; see `faults-on-slow-store-stall-writes.md` |
-| `replicas/restore_by_time_omits_earlier_release_insert` | An insert of 0.3.0 has no time until it is logged | None is possible in `restore`; see `restore-by-time-omits-earlier-release-insert.md` |
-| A pause that a hypervisor hides | No clock of the guest shows it | None is known; see `../clock-record.md` |
+| A read as of a time omits a late insert of 0.3.0 | Such an insert has no time until it is logged | Only `restore` [refuses those times](restore-by-time-omits-earlier-release-insert.md). No test shows the read |
+| A pause that a hypervisor hides | No clock of the guest shows it | None in the node; see [the options](stalls-of-seven-seeds.md#the-three-wrong-answers) and `known_issue_hidden_pause_serves_a_local_read_beyond_its_staleness_bound` |
+| A failover beside a node of 0.4.0 forgets a period without a clock reading | That node replaces the lease | None in this release; only `fad6f5e` has a test |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
 
 
@@ -15,16 +16,8 @@ One test of the store routes [can fail on other seeds](stalls-of-ten-seeds.md). 
 
 ## Seeds that fail
 
-Eight of the seeds 160000000 to 160099999 fail at `8725248e`:
-
-- `Progress`, a resolve waits for 15 s: 160001255, 160037920 and 160087968. Not traced.
-- `Progress`, the checkpoint stays behind: 160020746, 160075686, 160083366 and 160091926. In the first two a checkpoint is still published every second. The earlier 100,000 seeds had no such failure.
-- `SnapshotRead`: 160044466 was a fault of the oracle, now corrected. A page of an index scan ended after 4 MiB of whole rows, with the right remaining range. A second reader, a model, found that no wrong row can pass,
-  but that the exemption also covers scans of included fields, which read no row.
-
-On other commits:
-
-- `Progress`: 140023346, in which [checkpoints wait for slow merges](stalls-of-ten-seeds.md).
-- `Progress`: 150012733, at `8f719b24`. The leader allows 6 pending writes and has no cache. It keeps deciding one client's backlog, while another client's write waits for 15 s.
-- `Progress`: 150000336, on a development build shortly before `5efcd057`; four other builds of that hour pass the seed. A node whose store requests fail has checkpoint duty, and writes the tables and archive objects of a checkpoint through its peers.
-  No checkpoint is published for the next 15 s, and the leader refuses writes at its memory limit.
+- `Expiry`: 170033801, at `1097a9c7`. At cluster version 4, a node starts just after the store's clock has stepped back by 2 s. It does not know when that lag began, and refuses a right time from 5.5 s before the step.
+  That is the known issue about refusals at version 4, for which the oracle has no exception. Dating the lag from the takeover, where the last lease is accurate, was not tried.
+- `Progress`: 150012733, at `8f719b24`. The leader allows 6 pending writes and has no cache. It keeps deciding one client's backlog, while another client's write waits for 15 s. Not traced further.
+- `Progress`: 140023346, in which [checkpoints wait for slow merges](stalls-of-ten-seeds.md), and 150000336, on a development build shortly before `5efcd057`, in which a checkpoint that is written through peers is not published.
+  They resemble two of [the stalls that are fixed](stalls-of-seven-seeds.md), and were not replayed.

@@ -15,6 +15,18 @@ Starting the 30 s only in a node's second blocked term was tried first. A fault 
 
 Taking all finished jobs beyond the limit of runs was not built: that limit is what slows writes while compaction is behind.
 
+## 60,000 more seeds before those fixes
+
+Eleven of the seeds 170000000 to 170059999 failed at `1097a9c7`. A seed changes with the code, so none shows that a fix works.
+
+| Seeds | Cause |
+|---|---|
+| 170014413 | New. The first attempt of a checkpoint's PUT went to a peer that then lost power, and the other routes failed in an outage. No write used a route twice, so it waited 30 s for that peer. It now goes round the routes again: `upload_that_waits_for_a_silent_peer_repeats_a_failed_direct_attempt` |
+| 170024502, 170035909, 170039105, 170039173 | By their symptoms, the 30 s: a leader without a peer route stays although it has lost the store or is blocked |
+| 170006449, 170031891 | By their symptoms, the hedge delay: a node opens no checkpoint after a pause, beside a peer that cannot answer |
+| 170020966, 170029706, 170055566 | Not traced. They have rows of 1 MiB, and the checkpoint stays behind |
+| 170033801 | [Open](open.md) |
+
 ## The oracle
 
 It accepted a page of an index that ended after 4 MiB of whole rows, also from a scan of included fields, which reads no row. It now knows each index's included fields.
