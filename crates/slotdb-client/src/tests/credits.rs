@@ -110,7 +110,7 @@ fn hold_passes_bulk_writes_that_fill_the_credit_and_the_limits_of_its_client() {
         let mut scenario = Scenario::with_config(7, 3, limits);
         scenario.start_request(create_transaction(1));
         scenario.respond(ClientResponse::CreditLimit(credit_limit));
-        while scenario.client.start_request(scenario.now, create_transaction(1), TIMEOUT).is_ok() {}
+        while scenario.client.start_request(scenario.now, create_transaction(1), DEFAULT_TIMEOUT).is_ok() {}
         assert_eq!(scenario.take_submissions().len(), if credit_limit == 1 { 1 } else { 15 });
         let kind = MutationKind::Create { value: vec![0].into(), ttl_ms: Some(1000) };
         let mutations = vec![Mutation { table: "seats".into(), key: Key::from(1), kind }];

@@ -214,7 +214,7 @@ fn a_read_that_every_node_refused_may_wait_twice_as_long_within_its_timeout() {
     while catch_up_seconds.len() < 9 {
         for message in scenario.take_messages() {
             let ClientRequest::Read { request, .. } = message else { continue };
-            assert_eq!(scenario.now + request.timeouts.total, Instant(1_000_000) + TIMEOUT);
+            assert_eq!(scenario.now + request.timeouts.total, Instant(1_000_000) + DEFAULT_TIMEOUT);
             catch_up_seconds.push(request.timeouts.catch_up.as_secs());
             let result = Err(Refusal::Unavailable("it is stale".to_owned()).into());
             scenario.respond(ClientResponse::Read { request_id, result });

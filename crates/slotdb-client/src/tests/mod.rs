@@ -12,12 +12,11 @@ mod unfolded;
 use std::collections::BTreeMap;
 
 use slotdb_format::ids::{IntentId, WriterId};
+use slotdb_format::limits::DEFAULT_TIMEOUT;
 use slotdb_format::model::{Insert, Key, Mutation, MutationKind, Outcome, Query, Transaction, Verdict};
 use slotdb_format::wire::{ClientResponse, Refusal};
 
 use super::*;
-
-const TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Scenario {
     client: Client,
@@ -51,7 +50,7 @@ impl Scenario {
     }
 
     fn start_request(&mut self, request: Request) -> StartedRequest {
-        let started = self.client.start_request(self.now, request, TIMEOUT).unwrap();
+        let started = self.client.start_request(self.now, request, DEFAULT_TIMEOUT).unwrap();
         self.run_step();
         started
     }

@@ -91,7 +91,7 @@ fn requests_past_the_limits_wait_and_then_are_refused() {
     let mut scenario = Scenario::with_config(7, 3, limits);
     let started = [(); 3].map(|()| scenario.start_request(create_transaction(1)));
     assert_eq!(scenario.take_submissions().len(), 2);
-    let result = scenario.client.start_request(scenario.now, create_transaction(1), TIMEOUT);
+    let result = scenario.client.start_request(scenario.now, create_transaction(1), DEFAULT_TIMEOUT);
     assert_eq!(result, Err(RefusalReason::QueueFull.into()));
     scenario.commit_intent(started[0], 1);
     assert_eq!(Some(scenario.take_submissions()[0].0.intent.id), started[2].intent_id);

@@ -6,11 +6,12 @@ use std::time::Duration;
 use slotdb_format::stored::clock_log::RECORD_TOLERANCE_MS;
 use slotdb_format::time::{Instant, Now, Timestamp};
 
+use super::REQUEST_INTERVAL;
 use super::time_range::TimeRange;
 use crate::PeerLink;
 
-/// A reading counts for this long after it was requested.
-const MAX_VOTE_AGE: Duration = Duration::from_secs(3);
+/// A reading counts for this many request intervals after it was requested.
+const VOTE_INTERVAL_COUNT: u32 = 3;
 
 /// Each link's latest reading, with the times of its request and its arrival.
 #[derive(Default)]
@@ -22,7 +23,7 @@ impl PeerClocks {
         // A process of release 0.4.0 takes its origin from an uptime that is rounded, and may be preempted meanwhile.
         let tolerance = Duration::from_millis(RECORD_TOLERANCE_MS.cast_unsigned());
         let is_other_machine = !(requested_at - tolerance..=now + tolerance).contains(&peer.instant);
-        self.0.retain(|_, (_, requested_at, _)| now - *requested_at <= MAX_VOTE_AGE);
+        self.0.retain(|_, (_, requested_at, _)| now - *requested_at <= REQUEST_INTERVAL * VOTE_INTERVAL_COUNT);
         if is_other_machine {
             self.0.insert(link, (peer.wall_clock, requested_at, now));
         }
@@ -31,7 +32,9 @@ impl PeerClocks {
 
     /// The median at `now` of the readings that were requested at `valid_from` or later.
     pub fn get_median(&self, now: Instant, valid_from: Instant) -> Option<TimeRange> {
-        let votes = self.0.values().filter(|(_, requested_at, _)| *requested_at >= valid_from.max(now - MAX_VOTE_AGE));
+        let votes = self.0.values().filter(|(_, requested_at, _)| {
+            *requested_at >= valid_from.max(now - REQUEST_INTERVAL * VOTE_INTERVAL_COUNT)
+        });
         let mut ranges = Vec::from_iter(votes.map(|&(wall_clock, requested_at, answered_at)| {
             // Both clocks are rounded down to a millisecond.
             let range = TimeRange { start: wall_clock.add_offset_ms(-1), end: wall_clock.add_offset_ms(1) };
@@ -57,6 +60,9 @@ mod tests {
 
         assert!(peers.record_vote(now, link, requested_at, Now { instant: Instant(1 << 30), wall_clock }));
         assert!(peers.get_median(now, requested_at).is_some_and(|range| range.contains(wall_clock)));
-        assert_eq!([peers.get_median(now, now), peers.get_median(now + MAX_VOTE_AGE, Instant(0))], [None, None]);
+        assert_eq!(
+            [peers.get_median(now, now), peers.get_median(now + REQUEST_INTERVAL * VOTE_INTERVAL_COUNT, Instant(0))],
+            [None, None]
+        );
     }
 }
