@@ -169,3 +169,15 @@ What remains:
   A cursor that kept its table and block number would save all but the first. About 10 ms of CPU in `slotdb-sql`, mostly the sample, come on top.
 - A search spends 24% in the pass that first reads the 400 MB, and 28% in the search for the name, which must stop in every row, because a value of another type is an error.
 - Where runs of similar size interleave, a range is one row, and neither change gains anything. That case was not timed.
+
+## Real reports beside the on-sale
+
+`sql/harness/beside_onsale.py --preset national --scale 0.3 --duration 8`: one connection runs the five reports in a loop, on the on-sale's own three nodes and `s3-bucket`. Every result equalled PostgreSQL's, and every history passed the checker.
+The nodes and `slotdb-sql` were started with 4 cores, which set their thread counts, and then given all 32 of a machine with a load of over 100.
+
+| Priority of all processes | Hold p99 alone, ms | Beside the reports | Reports in a run | Generator lag p99 |
+|---|---|---|---|---|
+| Nice -19 | 51, 94, 66 | 94, 76, 61 | 19-25 | 1.6-5.5 |
+| Real-time | 38.6, 38.6, 37.7, 38.1, 38.3 | 38.7, 41.6, 37.3, 38.9, 38.3 | 30-35 | 0.4-1.3 |
+
+The first row shows only the machine. In the second, the largest rise is 3 ms, against a bound of 15. Cores were to spare, and the caches were warm; higher scales and concurrent reports were not run.
