@@ -110,6 +110,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Naming the cause of slow requests](monitoring.md)
 - [SQL as a separate binary](sql.md)
 - [An allowlist for SQL](sql-allowlist.md)
+- [A shorter manual, and fewer constants and cycles](shorter-manual.md)
 - [Schemas, included fields and subscriptions](schemas-and-subscriptions.md)
 - [Watches of several tables, cursors and conditional reads](watches-and-cursors.md)
 - [Clients learn the nodes](node-discovery.md)
