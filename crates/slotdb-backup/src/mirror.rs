@@ -1,13 +1,12 @@
 //! Seeds a mirror, promotes it, and finds what the promotion has lost.
 use std::collections::HashSet;
 use std::future::ready;
-use std::sync::Arc;
 use std::time::Instant;
 
 use futures::TryStreamExt;
 use slotdb_checkpoint::{INCOMPLETE_COPY, PurgeProgress, StorageError, read_floor, read_newest, require_floor};
 use slotdb_format::ids::{DatabaseId, NodeId, Position};
-use slotdb_format::log::{LogCursor, LogPoint};
+use slotdb_format::log::LogPoint;
 use slotdb_format::model::{Intent, MirrorSetting, Operation, Query, QueryResult};
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::inbox::decode_inbox_object;
@@ -93,7 +92,6 @@ pub async fn promote_database(
     (mirror, third_bucket): (&ObjectClient, Option<&ObjectClient>),
     mirror_id: DatabaseId,
     accepts_loss: bool,
-    known_prefix: Option<(LogCursor, Arc<Catalog>)>,
 ) -> Result<Promotion, StorageError> {
     // An unfinished seed must not end its primary.
     let problem = match futures::try_join!(require_floor(mirror), require_finished_copy(mirror), read_copy_id(mirror)) {
@@ -108,9 +106,7 @@ pub async fn promote_database(
     let cache = create_table_cache(mirror.clone(), &StorageConfig::default());
     let create_engine = || start_engine(cache.clone(), TreeConfig::default());
     let draw_integer = rand::random_range;
-    Promoter { mirror, third_bucket, mirror_id, accepts_loss, known_prefix, create_engine, draw_integer }
-        .promote_mirror()
-        .await
+    Promoter { mirror, third_bucket, mirror_id, accepts_loss, create_engine, draw_integer }.promote_mirror().await
 }
 
 /// Fails unless `mirror` was a mirror of the database `primary_id`, and its promotion has finished.

@@ -59,8 +59,6 @@ pub struct Promoter<'a, B, E, R> {
     pub mirror_id: DatabaseId,
     /// Otherwise a promotion that could lose a write fails, if possible before it has changed anything.
     pub accepts_loss: bool,
-    /// A cursor in the mirror's log, and the catalog there. A promotion that accepts no loss then reads only the rest.
-    pub known_prefix: Option<(LogCursor, Arc<Catalog>)>,
     /// Gives an engine on `mirror`.
     pub create_engine: E,
     /// Gives a random element of its argument.
@@ -172,11 +170,8 @@ where
     /// Reads the log after `record`, and ends it unless another process has. If that has also continued it, the cursor is in
     /// mode `Async`. `None` if another process has prevented the claim.
     async fn end_log(&mut self, record: &CheckpointRecord) -> Result<Option<Fork>, StorageError> {
-        let is_usable =
-            |(cursor, _): &(LogCursor, _)| !self.accepts_loss && cursor.resume_slot > record.cursor.resume_slot;
-        let (start, catalog) =
-            self.known_prefix.clone().filter(is_usable).unwrap_or((record.cursor, record.catalog.clone()));
-        let (queue, catalog) = (BatchQueue::new(start.head.position, MAX_QUEUED_BYTES), Mutex::new(catalog));
+        let (queue, catalog) =
+            (BatchQueue::new(record.cursor.head.position, MAX_QUEUED_BYTES), Mutex::new(record.catalog.clone()));
         let last_reference_position = Mutex::new(Position(0));
         let on_batch = |batch: SealedBatch| {
             if batch.batch.entries.has_references() {
@@ -185,7 +180,7 @@ where
             apply_catalog_effects(&mut catalog.lock(), &batch.batch);
             queue.push_batch(batch);
         };
-        let reading = read_log(self.mirror, start, on_batch);
+        let reading = read_log(self.mirror, record.cursor, on_batch);
         let (tail, revoked_revision) = match self.accepts_loss {
             true => futures::try_join!(reading, self.raise_witnesses(&record.catalog))?,
             false => {

@@ -91,10 +91,10 @@ impl MirrorTasks {
                     }
                 });
             }
-            MirrorOutput::Promote { setting, known_prefix } => {
+            MirrorOutput::Promote(setting) => {
                 let client = get_client(context, setting);
                 context.spawn_task(runtime, async move {
-                    match promote_own_mirror(&task_context, &client, *known_prefix).await {
+                    match promote_own_mirror(&task_context, &client).await {
                         Ok(Promotion { fork_position, .. }) => tracing::warn!(%fork_position, "promoted the mirror"),
                         Err(error) => tracing::warn!(error, "cannot promote the mirror, whose primary is silent"),
                     }
@@ -122,19 +122,10 @@ fn get_client(context: &Context, setting: MirrorSetting) -> Arc<MirrorClient> {
     client.get_or_insert_with(create_client).clone()
 }
 
-async fn promote_own_mirror(
-    context: &Arc<Context>,
-    client: &MirrorClient,
-    known_prefix: (LogCursor, Arc<slotdb_txn::Catalog>),
-) -> Result<Promotion, String> {
+async fn promote_own_mirror(context: &Arc<Context>, client: &MirrorClient) -> Result<Promotion, String> {
     let third_bucket = client.open_for_writes(WitnessLocation::ThirdBucket).await?;
     let mirror = ObjectClient::from_bucket(&context.options.bucket);
-    let promotion = promote_database(
-        (&mirror, Some(&third_bucket.client)),
-        context.identity.database_id,
-        false,
-        Some(known_prefix),
-    );
+    let promotion = promote_database((&mirror, Some(&third_bucket.client)), context.identity.database_id, false);
     promotion.await.map_err(|error| error.to_string())
 }
 

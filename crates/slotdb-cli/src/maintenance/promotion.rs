@@ -59,12 +59,12 @@ pub async fn run_promote(args: PromoteArgs, source: &Source, printer: &mut Print
         third_bucket = Some(ObjectClient::from_bucket(&bucket));
     }
     let promotion @ Promotion { fork_position, start_position, fork_time } =
-        promote_database((&source.client, third_bucket.as_ref()), witness.mirror_id, args.accept_loss, None)
-            .await
-            .map_err(|error| match error {
+        promote_database((&source.client, third_bucket.as_ref()), witness.mirror_id, args.accept_loss).await.map_err(
+            |error| match error {
                 StorageError::InvalidArgument(_) => anyhow::Error::from(error),
                 error => Incomplete::new(&error.into(), "the promotion may have begun; run the command again").into(),
-            })?;
+            },
+        )?;
     let database_id = witness.mirror_id.to_string();
     let result = json!({
         "database_id": database_id, "fork_position": fork_position, "fork_time_ms": fork_time, "start_position": start_position,

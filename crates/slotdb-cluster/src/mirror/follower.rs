@@ -51,8 +51,7 @@ impl MirrorFollower {
             && let Some(staleness) = replica.get_staleness(now)
             && self.promotion_timer.poll_promotion(now, replica.state.get_position(), now - staleness)
         {
-            let known_prefix = Box::new((replica.get_cursor(), replica.state.get_catalog().clone()));
-            effects.push(Output::Mirror(MirrorOutput::Promote { setting: setting.clone(), known_prefix }));
+            effects.push(Output::Mirror(MirrorOutput::Promote(setting.clone())));
         }
         if replica.get_cursor().get_role().mode == EpochMode::Promoting {
             // The next checkpoint is the promoter's.

@@ -1,6 +1,4 @@
 //! What a node of a primary asks of its driver for the mirror, whose bucket only the driver can reach.
-use std::sync::Arc;
-
 use bytes::Bytes;
 use slotdb_format::ids::{DatabaseId, Position};
 use slotdb_format::log::{DatabaseSeal, LogCursor, SealedBatch};
@@ -9,7 +7,6 @@ use slotdb_format::segment::SegmentName;
 use slotdb_format::stored::witness::{WitnessLocation, WitnessReading};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::MirrorProgress;
-use slotdb_txn::Catalog;
 
 use crate::OperationId;
 
@@ -53,11 +50,7 @@ pub enum MirrorOutput {
     /// Report a success as [`MirrorInput::Revoked`].
     Revoke(MirrorSetting),
     /// Promote the mirror that this node serves, unless that could lose a write. Answer it with [`MirrorInput::PromotionEnded`].
-    Promote {
-        setting: MirrorSetting,
-        /// The end of the log that this node has applied, and the catalog there.
-        known_prefix: Box<(LogCursor, Arc<Catalog>)>,
-    },
+    Promote(MirrorSetting),
     /// The mirror has been promoted. Seal this database's log, and retry until that succeeds.
     SealLog(DatabaseSeal),
 }

@@ -1,18 +1,14 @@
 //! A process's tasks for the mirror: those of a primary's node, and the commands of an operator.
-use std::sync::Arc;
-
 use futures::FutureExt;
 use futures::future::{AbortHandle, abortable};
 use slotdb_checkpoint::{Engine, StorageError};
 use slotdb_cluster::{Input, MirrorInput, MirrorOutput};
 use slotdb_format::ids::{DatabaseId, NodeId};
-use slotdb_format::log::LogCursor;
 use slotdb_format::model::MirrorSetting;
 use slotdb_format::store::PutCondition;
 use slotdb_format::stored::witness::WitnessLocation;
 use slotdb_lsm::compaction::{TreeConfig, TreeWriter};
 use slotdb_mirror::{BatchQueue, CopyTask, Promoter, check_witness, detach_mirror, revoke_settings, run_copy};
-use slotdb_txn::Catalog;
 
 use super::Context;
 use super::tasks::{TaskResult, Tasks};
@@ -81,16 +77,9 @@ impl MirrorTasks {
                 let result = revoke_settings(&primary.to_third_client(), mirror_id, revision).await;
                 result.map_or(TaskResult::Wake, |()| to_result(MirrorInput::Revoked { mirror_id, revision }))
             }),
-            MirrorOutput::Promote { known_prefix, .. } => {
+            MirrorOutput::Promote(_) => {
                 let seed = context.environment.random.draw_id() as u64;
-                let command = create_command(
-                    OperatorCommand::Promote,
-                    (true, false),
-                    Some(*known_prefix),
-                    tasks,
-                    self.tree,
-                    seed,
-                );
+                let command = create_command(OperatorCommand::Promote, (true, false), tasks, self.tree, seed);
                 tasks.start_task(command.map(move |_| to_result(MirrorInput::PromotionEnded)))
             }
             MirrorOutput::Probe { sent_at } => self.get_queue().request_probe(sent_at),
@@ -115,14 +104,13 @@ pub(super) fn start_operator_command(
     seed: u64,
 ) {
     let accepts_loss = !model.is_promotion_lossless || seed.is_multiple_of(2);
-    let result = create_command(command, (model.has_third_witness, accepts_loss), None, tasks, tree, seed);
+    let result = create_command(command, (model.has_third_witness, accepts_loss), tasks, tree, seed);
     tasks.start_task(result.map(move |result| TaskResult::Operator(command, result)));
 }
 
 fn create_command(
     command: OperatorCommand,
     (has_third_witness, accepts_loss): (bool, bool),
-    known_prefix: Option<(LogCursor, Arc<Catalog>)>,
     tasks: &Tasks,
     tree: TreeConfig,
     seed: u64,
@@ -139,15 +127,8 @@ fn create_command(
             OperatorCommand::Promote => {
                 let draw_integer = |range| random.borrow_mut().draw_integer(range);
                 let (mirror, third_bucket) = (&mirror, third_bucket.as_ref());
-                let promoter = Promoter {
-                    mirror,
-                    third_bucket,
-                    mirror_id: MIRROR_ID,
-                    accepts_loss,
-                    known_prefix,
-                    create_engine,
-                    draw_integer,
-                };
+                let promoter =
+                    Promoter { mirror, third_bucket, mirror_id: MIRROR_ID, accepts_loss, create_engine, draw_integer };
                 promoter.promote_mirror().await.map(drop)
             }
             OperatorCommand::Detach => detach_mirror(third_bucket.as_ref().unwrap_or(&mirror), MIRROR_ID).await,
