@@ -20,6 +20,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Region mirror: the rules, checked on the real log](region-mirror.md)
 - [The asynchronous mirror](asynchronous-mirror.md)
 - [The synchronous mirror, and automatic failover](synchronous-mirror.md)
+- [Segments and routes for a synchronous mirror](mirror-segments-and-routes.md)
 
 ## Leadership and failover
 
@@ -47,6 +48,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [When an acknowledged direct insert may lose its key](direct-insert-races.md)
 - [An acknowledged direct insert keeps its row](direct-insert-reservations.md)
 - [Resolving an id that the direct path has acknowledged](resolve-and-direct-path.md)
+- [Route `direct` and segments](direct-path-and-segments.md)
 
 ## Transactions and scheduling
 

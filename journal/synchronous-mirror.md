@@ -29,7 +29,7 @@ Clients follow only if they name the database. Answering every client with the p
 
 Under the preset every hold waits behind the orders' values, because the mirror's slots have those inline and commit in order. The first limit left no room for a second copy of a batch, so the tail was that of the slowest PUT in flight.
 The slots now start every 2 ms, with repeats up to 150 MB/s. With `--storage-profile s3-bucket --order-bytes 4000 --rate 8000`, that took holds from 176 / 335 to 143 / 257, in one run each on a busy machine. The goal is missed under the preset.
-The next step is to write segments to both buckets from the node that makes them, which would leave the mirror's log as small as the primary's.
+[Segments in both buckets](mirror-segments-and-routes.md) later met it.
 
 ## Checks
 
