@@ -73,6 +73,8 @@ A slow first second left 12 nodes at a third of a load that they otherwise susta
 - A client's resend usually has a slightly later deadline, and was forwarded at once. It now waits until the first attempt is about to end.
 - A worker evaluated each copy before the sequencer dropped it. After one copy, the sequencer filters the next 64 stages first.
 - Each closed connection started a sweep of all pending writes.
+- With those fixed, a leader whose host withheld a quarter of its CPU time still answered only 46,000/s. It had kept its clients, which took 1.8 of its 3.7 cores. By the code, a late follower reports nothing and invites no client, so none moved.
+  Past 256 clients, the leader of 9 or more nodes now advises them to leave, which any serving node accepts.
 
 **Relays were chosen by rank, not by speed.** In one run, the follower with the shortest round trip to the leader, 5, answered holds 25 to 110 later than the leader, and the best of those with a round trip of about 20 answered about 20 later.
 The inference is that the first had a relay whose host withheld CPU time. A follower whose queueing delay is 5 above the lowest now gets no subscribers. Streaming to all was not chosen: it would end the scaling on slow links.

@@ -22,7 +22,7 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::{Advice, ClientResponse, Placement};
 
 use self::queueing::{QueueingDelay, select_send_interval};
-use self::shares::Shares;
+use self::shares::{Shares, get_max_leader_count};
 use crate::election::leader_view::{LeaderHealth, LeaderView};
 use crate::node::effects::Effects;
 use crate::node::io::PeerLink;
@@ -47,6 +47,8 @@ pub(super) struct Advisor {
     disconnects: Vec<ConnectionId>,
     /// `None` while the node or its leader cannot serve, or the leader has assigned nothing yet.
     target_count: Option<usize>,
+    /// `Some` while this node leads. Past it, clients are told to leave, and so move to any node that serves.
+    max_client_count: Option<usize>,
     has_been_current: bool,
     /// Other nodes serve, and this one is still replaying the log after its start.
     is_warming: bool,
@@ -93,6 +95,7 @@ impl Advisor {
         self.advised_intervals.insert(connection_id, self.send_interval);
         let placement = match self.target_count {
             _ if self.next_eviction_at.is_some() || self.is_warming => Placement::Leave,
+            _ if is_movable && self.is_crowded(self.movable_clients.len()) => Placement::Leave,
             Some(target_count) if self.movable_clients.len() <= target_count => Placement::Join,
             _ => Placement::Stay,
         };
@@ -152,6 +155,7 @@ impl Advisor {
         put_latency: Duration,
         effects: &mut Effects,
     ) -> Option<PeerMessage> {
+        self.max_client_count = view.is_local.then(|| get_max_leader_count(view.follower_count));
         self.has_been_current |= is_current || view.is_local;
         self.is_warming = !self.has_been_current && view.health == LeaderHealth::Responsive;
         let is_cut_off = view.is_partitioned || view.is_access_impaired || view.is_shedding;
@@ -172,7 +176,7 @@ impl Advisor {
         if view.is_local {
             let shares = self.shares.get_or_insert_default();
             shares.run_round(now, client_count);
-            self.target_count = Some(shares.get_leader_target());
+            self.target_count = self.max_client_count.min(Some(shares.get_leader_target()));
         } else {
             self.shares = None;
         }
@@ -183,14 +187,19 @@ impl Advisor {
         (!view.is_local).then_some(PeerMessage::ReportLoad(LoadReport { client_count, sent_at: now, queueing_delay }))
     }
 
+    fn is_crowded(&self, client_count: usize) -> bool {
+        self.max_client_count.is_some_and(|max_count| client_count > max_count)
+    }
+
     fn advise_surplus(&mut self, now: Instant, effects: &mut Effects) {
         let Some(target_count) = self.target_count else { return };
         let client_count = self.movable_clients.values().filter(|client| !client.is_moving(now)).count();
         let surplus_count = client_count.saturating_sub(target_count + target_count / SURPLUS_DIVISOR);
+        let placement = if self.is_crowded(client_count) { Placement::Leave } else { Placement::Move };
         let clients = self.movable_clients.iter_mut().filter(|(_, client)| client.may_advise(now));
         for (connection_id, client) in clients.take(surplus_count.min(client_count.div_ceil(SURPLUS_DIVISOR))) {
             (client.advised_at, client.advice_count) = (Some(now), client.advice_count + 1);
-            effects.respond(*connection_id, create_advice(Placement::Move, self.send_interval));
+            effects.respond(*connection_id, create_advice(placement, self.send_interval));
         }
     }
 

@@ -22,6 +22,12 @@ const MAX_GATHERED_COUNT: f64 = 64.0;
 /// Ordering and sending the log takes about as much CPU time and bandwidth as serving this fraction of all clients.
 const LOG_LOAD_SHARE: f64 = 0.125;
 
+/// The most clients that the leader of `follower_count` followers keeps even if none of those asks for more. Under overload
+/// they stop reporting, and their clients would gather at the node that all writes wait for.
+pub(super) fn get_max_leader_count(follower_count: usize) -> usize {
+    if follower_count as f64 * LOG_LOAD_SHARE >= 1.0 { 4 * MAX_GATHERED_COUNT as usize } else { usize::MAX }
+}
+
 pub(super) struct Shares {
     /// The latest report of each follower, and when it arrived.
     reports: BTreeMap<PeerLink, (Instant, LoadReport)>,

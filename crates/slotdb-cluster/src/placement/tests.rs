@@ -181,3 +181,22 @@ fn starting_node_turns_clients_away_until_it_is_current_unless_no_leader_serves(
     });
     assert_eq!(placements, [Placement::Stay, Placement::Leave, Placement::Stay, Placement::Stay]);
 }
+
+#[test]
+fn crowded_leader_of_a_large_cluster_tells_clients_to_leave_although_no_follower_reports() {
+    for (follower_count, expected_count, expected_placement) in [(7, 1000, Placement::Stay), (8, 272, Placement::Leave)]
+    {
+        let (mut cluster, mut effects) = (Cluster::new([1000, 0, 0]), Effects::default());
+        let view = LeaderView { follower_count, is_local: true, ..LeaderView::default() };
+        for round in 0..50 {
+            let advisor = &mut cluster.advisors[0];
+            advisor.run_due_work(Instant(round * 100_000), &view, true, PUT_LATENCY, &mut effects);
+            for (connection_id, placement) in take_placements(&mut effects) {
+                assert_eq!(placement, Placement::Leave);
+                advisor.handle_closed(connection_id);
+            }
+        }
+        assert_eq!(cluster.advisors[0].movable_clients.len(), expected_count);
+        assert_eq!(cluster.connect_client(0).1, expected_placement);
+    }
+}
