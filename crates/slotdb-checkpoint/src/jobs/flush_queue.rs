@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use slotdb_format::ids::{CheckpointNumber, Position};
 use slotdb_format::log::{CommittedBatch, LogHead};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_lsm::compaction::MergeDispatcher;
 use slotdb_txn::SealedLayer;
 
 use super::message::{FlushJob, JobOutput};
@@ -100,10 +99,9 @@ impl FlushQueue {
         }
         self.discard_obsolete_jobs(parent, layers);
         let first_range = self.select_range(parent_head.position, layers);
-        // Otherwise this node would transfer all values for as long as it keeps up.
-        let is_sent =
-            self.is_large(first_range) && self.is_cheap_to_send(first_range) && self.pool.get_node_count() > 1;
-        let own_layers = if is_sent { &[] } else { first_range };
+        // Otherwise this node would transfer all values while it keeps up, and hold them in memory beside those of its jobs.
+        let is_job = self.is_large(first_range) && self.is_cheap_to_send(first_range);
+        let own_layers = if is_job { &[] } else { first_range };
         let own_batches = collect_batches(own_layers, parent_head)?;
         let mut end = own_layers.last().map_or(parent_head, |layer| layer.get_cursor().head);
         self.start_jobs(end, generation, layers)?;
