@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU8};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -22,8 +22,8 @@ const MAX_SHARED_READ_BYTES: u64 = 256 << 10;
 const CHUNK_PAGE_COUNT: u64 = 128;
 /// Distinguishes the key of a page from the offset of a decoded part.
 const PAGE_KEY_BIT: u64 = 1 << 63;
-/// Loading a chunk costs about as much as this many reads of a block. An evicted chunk is loaded again after as many
-/// misses, and any other after half of them.
+/// Loading a chunk costs about as much as this many reads of a block. A chunk is first loaded after half as many misses.
+/// An evicted one waits for as many, and for twice that each time the table's size has been loaded.
 const CHUNK_READ_COUNT: u8 = 4;
 /// The remaining misses of a chunk that is being loaded.
 const FILLING: u8 = 0;
@@ -34,6 +34,7 @@ const MAX_RUNNING_FILLS: usize = 4;
 pub struct ChunkState {
     /// Until each chunk is loaded whole.
     remaining_miss_counts: Box<[AtomicU8]>,
+    fill_count: AtomicUsize,
     /// Apart from the table's reads of the store, which must not wait for a node that takes this one for the owner.
     owner_reads: SharedReads,
     /// After a damaged read, only the store is trusted.
@@ -44,7 +45,18 @@ impl ChunkState {
     pub fn new(table_bytes: u64, page_bytes: u64) -> Self {
         let chunk_count = table_bytes.div_ceil(page_bytes * CHUNK_PAGE_COUNT);
         let remaining_miss_counts = (0..chunk_count).map(|_| AtomicU8::new(CHUNK_READ_COUNT / 2)).collect();
-        Self { remaining_miss_counts, owner_reads: SharedReads::default(), is_unshared: false.into() }
+        Self {
+            remaining_miss_counts,
+            fill_count: 0.into(),
+            owner_reads: SharedReads::default(),
+            is_unshared: false.into(),
+        }
+    }
+
+    fn finish_fill(&self, chunk_index: u64) {
+        let pass_count = self.fill_count.fetch_add(1, Relaxed) / self.remaining_miss_counts.len();
+        let factor = 2u8.saturating_pow(pass_count.try_into().unwrap_or(u32::MAX));
+        self.remaining_miss_counts[chunk_index as usize].store(CHUNK_READ_COUNT.saturating_mul(factor), Relaxed);
     }
 }
 
@@ -164,7 +176,7 @@ impl OpenTable {
                 if let (Ok(bytes), true) = (result, tiers.is_in_memory) {
                     table.insert_pages(range.start, &bytes, true);
                 }
-                table.chunks.remaining_miss_counts[chunk_index as usize].store(CHUNK_READ_COUNT, Relaxed);
+                table.chunks.finish_fill(chunk_index);
             }
             drop(token);
         }));

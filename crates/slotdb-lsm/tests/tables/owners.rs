@@ -18,7 +18,7 @@ use slotdb_format::time::Instant;
 use slotdb_lsm::BaseReader;
 use slotdb_lsm::compaction::{RunWriter, Spawner, TreeConfig, TreeHead};
 use slotdb_lsm::table::{
-    CacheConfig, CacheNetwork, CacheOwners, Manifest, RangeRequest, ReadPriority, TableCache, TableReader,
+    CacheConfig, CacheNetwork, CacheOwners, Manifest, RangeRequest, ReadPriority, TableCache, TableName, TableReader,
 };
 
 use crate::fixture::{Entries, LoggingStore, Run, create_key, draw_rows};
@@ -157,6 +157,26 @@ fn only_as_many_tables_are_loaded_whole_as_the_owners_have_room_for() {
     assert!(byte_count < read_count as u64 * 21_000 + (14 << 20), "{read_count} reads of {byte_count} bytes");
     let (read_count, _) = cluster.read_rows(3, 1000);
     assert!(read_count < 650, "{read_count} reads of the store with room for 45% of the tables");
+}
+
+#[test]
+fn chunks_that_do_not_stay_cached_are_loaded_ever_less_often() {
+    let mut cluster = Cluster::start(2, 128 << 10);
+    // The table is twice the cache, so only some ids select it.
+    let byte_counts = (1000..1012).map(|id| {
+        let ((old_name, info), cache) = (cluster.run[0].clone(), cluster.nodes[1].0.clone());
+        let name = TableName { id, ..old_name };
+        let object = cluster.store.tables.objects.lock()[&old_name].clone();
+        cluster.store.tables.objects.lock().insert(name, object);
+        cluster.nodes[1].1 = cache.open_reader(&Manifest { runs: vec![vec![(name, info)]] });
+        for index in 0..500 {
+            let start = index * 37 % 128 * (2 << 10);
+            block_on(cache.serve_range(RangeRequest { name, range: start..start + 100, is_bulk: false })).unwrap();
+        }
+        cluster.store.take_read_totals().1
+    });
+    let max_bytes = byte_counts.max().unwrap();
+    assert!((1_100_000..4_000_000).contains(&max_bytes), "{max_bytes} bytes for 500 reads of 2 KiB");
 }
 
 #[test]
