@@ -80,6 +80,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Writing checkpoints and compacting tables](compaction.md)
 - [Flush and merge jobs](jobs.md)
 - [One cache across the nodes, and bounded metadata](shared-cache.md)
+- [Sustaining the national on-sale: paced jobs, writers as owners, and two billion keys](sustained-load.md)
 - [Erasure: copies of a row outside its table](erasure.md)
 - [Seven days of history](history-archive.md)
 - [The read path](read-path.md)
