@@ -100,7 +100,8 @@ The whole manifest in each checkpoint did not stop these figures, so it was left
 ## A restart with a full backlog
 
 A step of the replay counted only the batches' own bytes, so one layer took all 2 GiB of referenced values, and one flush loaded them. The peak was 5,145 MiB.
-Sealing by the referenced size left 4,293, because the checkpointer's own range ran beside two jobs. A large range of referenced values is now always a job.
+Sealing by the referenced size left 4,293, because the checkpointer's own range ran beside two jobs. A large range of referenced values is now always a job, which leaves 4,003.
+Each is one run. That is close to the 4 GiB that the manual asked for, and scale 1 on three nodes takes 4,206, so it now asks for 6 GiB at the highest rates.
 
 ## Not done
 
