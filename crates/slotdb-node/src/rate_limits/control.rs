@@ -8,8 +8,6 @@ pub(super) const TARGET_DELAY: Duration = Duration::from_millis(4);
 pub(super) const MIN_LOAD: f64 = 0.2;
 /// Below this utilization, a delay is that of the machine's scheduler or hypervisor, and less load would not end it.
 const SATURATED_UTILIZATION: f64 = 0.85;
-/// The share grows by at least half of what the utilization is below this.
-const SAFE_UTILIZATION: f64 = 0.75;
 /// The share does not fall while the typical flow has this multiple of it.
 const MAX_LAG_FACTOR: f64 = 4.0;
 /// The share falls by this much, and by as much for each doubling of the delay, to at least `MIN_DECREASE_RATIO`.
@@ -17,12 +15,10 @@ const DECREASE_STEP: f64 = 0.1;
 const MIN_DECREASE_RATIO: f64 = 0.5;
 /// A queue whose delay has fallen to this fraction is draining.
 const DRAINING_RATIO: f64 = 0.75;
-/// The n-th increase after a decrease is n times this fraction, up to a doubling.
-const GROWTH_STEP: f64 = 1.0 / 64.0;
-/// Clients follow an increase some rounds later. So n stays at this value until the share is `CAUTIOUS_FACTOR` times the
-/// one that last caused a delay.
-const MAX_CAUTIOUS_STEP_COUNT: u32 = 3;
-const CAUTIOUS_FACTOR: f64 = 1.25;
+/// The share grows by this part of what the utilization lacks of saturation, since clients follow about as many rounds
+/// later, and by at least `MIN_GROWTH`.
+const GROWTH_DIVISOR: f64 = 3.0;
+const MIN_GROWTH: f64 = 1.0 / 48.0;
 /// A share of this multiple of the typical flow's load limits nothing.
 const UNLIMITED_FACTOR: f64 = 16.0;
 
@@ -43,10 +39,6 @@ pub(super) struct ShareControl {
     /// `None` is no limit.
     share: Option<f64>,
     previous_delay: Option<Duration>,
-    /// Before the last run of decreases.
-    overloaded_share: f64,
-    /// Since the last decrease.
-    increase_count: u32,
 }
 
 impl ShareControl {
@@ -62,18 +54,11 @@ impl ShareControl {
             (Some(delay), _, share) => {
                 let step_count = 1.0 + delay.div_duration_f64(TARGET_DELAY).log2().max(0.0);
                 let start = share.unwrap_or(f64::MAX).min(round.typical_load);
-                if std::mem::take(&mut self.increase_count) > 0 || share.is_none() {
-                    self.overloaded_share = start;
-                }
                 self.share = Some(start * (1.0 - DECREASE_STEP * step_count).max(MIN_DECREASE_RATIO));
             }
             (None, _, Some(share)) => {
-                let is_cautious = share < self.overloaded_share * CAUTIOUS_FACTOR && round.total_load >= MIN_LOAD;
-                self.increase_count =
-                    (self.increase_count + 1).min(if is_cautious { MAX_CAUTIOUS_STEP_COUNT } else { u32::MAX });
-                let growth =
-                    (GROWTH_STEP * f64::from(self.increase_count)).max((SAFE_UTILIZATION - round.utilization) / 2.0);
-                let share = share * (1.0 + growth.min(1.0));
+                let share =
+                    share * (1.0 + ((SATURATED_UTILIZATION - round.utilization) / GROWTH_DIVISOR).max(MIN_GROWTH));
                 // A round without requests says nothing about the flows, which may be waiting.
                 let max_share = if round.total_load > 0.0 { round.typical_load * UNLIMITED_FACTOR } else { 1.0 };
                 self.share = (share < max_share).then_some(share);
@@ -131,7 +116,7 @@ mod tests {
         let shares =
             [late, prompt, small, small, half_idle, half_idle, late, late].map(|round| control.compute_share(round));
         assert_eq!(shares, [None, None, None, None, None, None, None, Some(0.05)]);
-        let shares = [half_idle; 30].map(|round| control.compute_share(round));
-        assert!(shares[5] > Some(late.typical_load) && shares[29].is_none(), "{shares:?}");
+        let shares = [half_idle; 40].map(|round| control.compute_share(round));
+        assert!(shares[7] > Some(late.typical_load) && shares[39].is_none(), "{shares:?}");
     }
 }
