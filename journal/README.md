@@ -33,6 +33,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A takeover in one round of PUTs](parallel-takeover.md)
 - [The bytes of a takeover](takeover-bytes.md)
 - [Leaders that are slow, not dead](slow-leaders.md)
+- [Where the slowest hold of a failover spends its time](failover-timeline.md)
 - [Client failover and read-your-writes](client-failover.md)
 - [Placement advice](placement.md)
 
