@@ -1,6 +1,6 @@
 //! Which requests wait for a rate limit, and how a backlog starts on a new connection.
 
-use slotdb_format::model::{QueryResult, ReadResponse};
+use slotdb_format::model::{KeyRange, QueryResult, ReadResponse};
 use slotdb_format::wire::RateLimits;
 
 use super::*;
@@ -78,10 +78,13 @@ fn holds_and_watches_pass_the_limited_reads_and_bulk_writes_of_their_client() {
     (0..3).for_each(|_| _ = scenario.start_request(create_transaction(1000)));
     scenario.set_rate_limits(1000, 1000);
     assert_eq!(scenario.answer_requests(), 2);
-    for request in [create_hold(), create_hold(), create_read(Query::WatchProgress)] {
+    let (table, range) = ("seats".into(), KeyRange::all());
+    let probe = Query::Scan { table, index: None, range, is_reverse: false, limit: 1, selection: None };
+    let watch_reads = [Query::WatchProgress, Query::Tables, probe].map(create_read);
+    for request in [create_hold(), create_hold()].into_iter().chain(watch_reads) {
         scenario.start_request(request);
     }
-    assert_eq!(scenario.answer_requests(), 3);
+    assert_eq!(scenario.answer_requests(), 5);
     assert!(scenario.answer_for_ms(999).is_empty());
     scenario.set_rate_limits(0, 0);
     assert_eq!(scenario.answer_requests(), 4);

@@ -155,8 +155,13 @@ impl Query {
         }
     }
 
+    /// Also true of the two reads with which the HTTP server checks a watch's tables and position before it opens one.
     pub fn is_part_of_watch(&self) -> bool {
         matches!(self, Self::Changes { .. } | Self::Watch(_) | Self::WatchProgress)
+            || matches!(
+                self,
+                Self::Tables | Self::Scan { limit: 1, index: None, is_reverse: false, selection: None, .. }
+            )
     }
 
     /// Moves a watch past the entries up to `position`, none of which has a change that it has yet to return.
