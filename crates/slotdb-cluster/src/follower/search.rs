@@ -61,10 +61,10 @@ impl Search {
         }
     }
 
-    /// The addresses in the lease and in the highest claim.
+    /// The addresses in the lease and in the highest claim. The claim of a promoter has none.
     pub fn iter_addresses(&self) -> impl Iterator<Item = &String> {
-        let holder = self.lease.get_lease().map(|lease| &lease.address).filter(|address| !address.is_empty());
-        holder.into_iter().chain(self.claim.as_ref().map(|(_, address)| address))
+        let holder = self.lease.get_lease().map(|lease| &lease.address);
+        holder.into_iter().chain(self.claim.as_ref().map(|(_, address)| address)).filter(|address| !address.is_empty())
     }
 
     pub fn record_slot(&mut self, now: Instant, slot: &Slot) {
