@@ -147,5 +147,6 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The S3 emulator](emulator.md)
 - [An independent check of the promises](independent-check.md)
 - [A second reading of the changed tests after 0.4.0](review-of-test-changes-0.5.md)
+- [The promises of 0.5.0, checked on real processes](promise-check-0.5.md)
 - [Simulation and model checking](simulation.md)
 - [An independent check of the clock record](review-of-log-time.md)

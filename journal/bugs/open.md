@@ -6,6 +6,7 @@
 |---|---|---|
 | `slotdb-audit run --storage-profile slow`: 3 of 20 runs on a loaded machine stalled for 6.4 to 11.2 s beside a healthy node; the limit is 6 s | Start-up, the lease rule and takeovers add up, and a candidate whose fences mostly hang is kept | Replacing that candidate was tried and undone; see `faults-on-slow-store-stall-writes.md` |
 | A read as of a time omits a late insert of 0.3.0 | Such an insert has no time until it is logged | Only `restore` [refuses those times](restore-by-time-omits-earlier-release-insert.md). No test shows the read |
+| `limits/zonal_collection_falls_behind`: while a node is killed every 1.5 s, a zonal bucket [keeps slots for 70 to 81 s](../promise-check-0.5.md) | Not traced | Measure the age of the floor and the progress of each collection. It has no expected failure |
 | A pause that a hypervisor hides | No clock of the guest shows it | None in the node; see [the options](stalls-of-seven-seeds.md#the-three-wrong-answers) and `known_issue_hidden_pause_serves_a_local_read_beyond_its_staleness_bound` |
 | A failover beside a node of 0.4.0 forgets a period without a clock reading | That node replaces the lease | None in this release; only `fad6f5e` has a test |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
