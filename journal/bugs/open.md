@@ -13,9 +13,15 @@
 
 
 These tests can fail: [`.ci/upgrade`](starved-upgrade-refuses-old-clients.md), [`.ci/stores`](azurite-accepts-no-connections.md) and the audits on a machine without free CPU time.
-One test of the store routes [can fail on other seeds](stalls-of-ten-seeds.md). A failover stalls while no node can list the inbox.
+`fault_of_every_node_deposes_nobody...` fails 2 of the seeds 100 to 599 at the commit below: in 218 and 307 a fault of all nodes causes one takeover. They are not traced. None exceeds the budget of repeats. A failover stalls while no node can list the inbox.
 
 ## Seeds that fail
+
+At `51c6ba89` with the change of `a4c89aca`, one of 9,400 seeds from 172000000 on fails:
+
+- `Progress`: 172003206. A single node has no cache, tables of 400 bytes and blocks of 64. Its ten scans advance steadily, but one takes 5 s and is then repeated, apparently because its tables were collected.
+
+On other commits:
 
 - `Expiry`: 170033801, at `1097a9c7`. At cluster version 4, a node starts just after the store's clock has stepped back by 2 s. It does not know when that lag began, and refuses a right time from 5.5 s before the step.
   That is the known issue about refusals at version 4, for which the oracle has no exception. Dating the lag from the takeover, where the last lease is accurate, was not tried.
