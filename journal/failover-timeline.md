@@ -37,7 +37,7 @@ Only the first two columns alternated, and the last includes other changes to th
 | Wait | Measurement | Next step |
 |---|---|---|
 | A restarted node answers its first clients late | In 6 of the 7 follower kills of `97ce49d8`, the slowest hold came 1 to 3 s after the restart. In a traced run, clients had just followed that node's `Join`, and their holds of 150 ms of arrivals all ended together | Not traced. The guess was that it advises `Join` while streamed batches are still queued. Waiting for that queue to empty gained nothing in one run: 348 and 763 after two restarts. It answers pings meanwhile, so look at its node thread and its first checkpoint |
-| The store throttles in runs with restarts | 559 to 6,996 requests a run, and none at `ef008a81`. The tolerance then reached 100 to 490, which slowed the next kill | Not traced |
+| The store throttles in runs with restarts | 559 to 6,996 requests a run, and none at `ef008a81`. The tolerance then reached 100 to 490, which slowed the next kill | In one run of four follower kills, checkpoints hardly advanced: the restarted nodes were at positions 92,000 to 147,000 after 0.5 s, of a log that reached 1,043,000. So each read thousands of slots. Find why the flushes do not finish between kills |
 | A client under rate limits waits 200 for its ping and 200 for the pong | One traced follower kill took 580 | It keeps an overloaded node's clients from reconnecting. Only another node can tell a client that its own is dead |
 | Some clients leave after 140 to 260 instead of 100 | They had the slowest hold in 9 of the 14 pauses | Not traced. A late timer extends the wait by 50, and the workers share the machine |
 
