@@ -3,7 +3,7 @@
 ## Problem
 
 No independent test had used these: Python and Node.js clients across a promotion, holds beside a flood of orders, a growing cluster, and `query_rows`.
-The core was also changing, from `1097a9c7` to `466748a3`. A model that wrote none of the code did this check. Its scripts are not in the repository.
+The core was also changing, from `1097a9c7` to the final code, `b056a0d7`. A model that wrote none of the code did this check. Its scripts are not in the repository.
 
 ## Method
 
@@ -20,11 +20,11 @@ Each of nine corruptions of a good record was reported. `slotdb bench check` che
 | One order, and no seat with two holders | The model's verdicts, counters and changes, with TTLs, field checks and a unique index |
 | `strong` and `local` reads, views, and a client's own writes | Rows, versions and expiries at the read's position, and that position against real time |
 | Watches | Snapshots, previous rows and coalesced change sets, without a gap or a repeat |
-| Segments | Values of up to 530 kB, and in three runs every value in a segment, beside faults of `segments/` in either region |
+| Segments | Values of up to 530 kB, and in five runs every value in a segment, beside faults of `segments/` in either region |
 | Schemas | One is set and removed all the time. No write that starts after it is set, and ends before its removal, commits a row that does not fit |
 | Subscriptions | Two consumers compete, and count each change exactly once |
 | Membership and drain | Clients with three addresses continue while 11 nodes are added and the first ones are drained and stopped |
-| A synchronous or automatic mirror | All of the above across a promotion, after the primary was killed or paused |
+| A synchronous or automatic mirror | All of the above across a promotion, of a primary that was killed, paused or running |
 | `query_rows` | The national load reads its seat maps with it |
 | Overload | 3,000 senders flood orders of 50 kB through the client that sends the holds. Each refused order is absent, and each acknowledged one present |
 | Erasure | After a purge, no object of either region has a deleted value whose segment PUTs had failed or landed late |
@@ -37,11 +37,11 @@ The checks of the earlier promises, such as clocks, direct inserts and outages, 
 
 | Instrument | Extent | Result |
 |---|---|---|
-| The new recorder | 10 runs with 3 to 10 nodes: 114 faults, 5 promotions, 105,000 writes, 88,000 reads and 115,000 change sets | No violation |
-| The national load beside it | 5 runs: 239,000 holds, 454,000 orders and 383,000 reads | No violation |
-| The second checker, with new seeds | 5 runs with 208,000 operations, and 16 rounds of lasting faults | No violation, after the correction below |
+| The new recorder | 13 runs with 3 to 10 nodes, two of them on the final code: 155 faults, 7 promotions, 137,000 writes, 114,000 reads and 147,000 change sets | No violation |
+| The national load beside it | 6 runs, one on the final code: 335,000 holds, 646,000 orders and 543,000 reads | No violation |
+| The second checker, with new seeds | 6 runs with 232,000 operations, one on the final code, and 16 rounds of lasting faults | No violation, after the correction below |
 | `slotdb-audit` | One run with TLS and a purge, and one with segments and an automatic mirror | No violation |
-| The scripts of earlier bugs | 156, on both commits except the five of `stress/` | The second and third finding. Two [no longer test their promise](review-of-test-changes-0.5.md#reproduction-scripts-that-no-longer-test-their-promise) |
+| The scripts of earlier bugs | All 156 on `1097a9c7`, and all but the five of `stress/` on `466748a3` | The second and third finding. Two [no longer test their promise](review-of-test-changes-0.5.md#reproduction-scripts-that-no-longer-test-their-promise) |
 | Formats 1 to 4 | Each release's own binary wrote 9,000 rows, two indexes and a backup, and was killed | The database and its restored backup are equal to it, before and after the cluster version rises |
 | An upgrade from 0.4.0 with a rollback | 1.7 million entries | No violation or failed request |
 | A clean checkout | The demo; the command, and the Rust and Python clients from a git URL; the Node.js package from its tarball | All work |
@@ -50,7 +50,7 @@ The checks of the earlier promises, such as clocks, direct inserts and outages, 
 | Finding | Evidence | State |
 |---|---|---|
 | After a promotion without loss, a client failed every request as `sealed` while the promoted nodes restarted | Found by reading how a round of handshakes ends, then in 6 of 6 restarts beside a running node of the old primary | Fixed in `8470ee9a` |
-| After an outage of checkpoints had filled both the state and the segments, a restarted node needed 5,145 MiB, so under the documented 4 GiB it never published a checkpoint | 5 of 5 starts. The state alone needs 2,909 MiB, and 2,600 with 0.4.0 | The first fix left 4,497 MiB. With `27d6c6db` its author measured 4,003 |
+| After an outage of checkpoints had filled both the state and the segments, a restarted node needed 5,145 MiB, so under the documented 4 GiB it never published a checkpoint | 5 of 5 starts. The state alone needs 2,909 MiB, and 2,600 with 0.4.0 | The first fix left 4,497 MiB. **Marginal** with `27d6c6db`: one start passed 4,096 MiB, and the next recovered with 3,373 |
 | While one of three nodes is killed every 1.5 s, a zonal bucket keeps slots for 70 to 81 s. The manual said under a minute | 4 of 4 runs; 0.4.0 had 58 s in one | **Open,** and not traced. It costs only storage, and the manual now says so |
 
 Beside the flood, with the leader killed, the p99 of holds was 0.3 to 0.6 s and that of orders 4 to 5 s. One run of the first rate limits ended about 1,100 orders with an unknown outcome.
