@@ -21,8 +21,13 @@ const FAULTS: [NodeFault; 6] = [
     NodeFault::DelayRequests { kind: "GET tables", delay: Duration::from_secs(60), percentage: 100 },
 ];
 
-/// The leader reads orders that no cache keeps, while `fault` hits one of three owners. Returns the slowest read.
+/// The leader reads orders that no cache keeps, while `fault` hits each of three followers in turn, since the writer
+/// of a table is its owner. Returns the slowest read.
 fn measure_slowest_read(seed: u64, fault: NodeFault) -> Duration {
+    (0..3).map(|follower_index| measure_follower_fault(seed, follower_index, fault)).max().unwrap()
+}
+
+fn measure_follower_fault(seed: u64, follower_index: usize, fault: NodeFault) -> Duration {
     let mut scenario = Scenario::new_healthy(seed, 4);
     for node in &mut scenario.nodes {
         (node.tuning.layer_age, node.engine.cache_bytes, node.engine.tree.block_bytes) = (SECOND, 0, 32);
@@ -35,7 +40,7 @@ fn measure_slowest_read(seed: u64, fault: NodeFault) -> Duration {
         create_read(Query::Get { keys: vec![(ORDERS.into(), (id * 37 % ORDER_COUNT).into())] }, Consistency::Local)
     };
     let (leader_index, owner_index) =
-        (simulation.list_nodes(NodeRole::Leader)[0], simulation.list_nodes(NodeRole::Follower)[0]);
+        (simulation.list_nodes(NodeRole::Leader)[0], simulation.list_nodes(NodeRole::Follower)[follower_index]);
     for _ in 0..4 {
         simulation.add_client(
             ClientSettings::new_pinned(leader_index),
