@@ -132,7 +132,9 @@ async fn open_node(
     cancel_on_error.disarm();
 
     let runtimes = &context.runtimes;
-    crate::rate_limits::start_probes(&context);
+    if context.options.limits_rates {
+        crate::rate_limits::start_probes(&context);
+    }
     context.spawn_client_task(connections::accept_connections(context.clone(), listener));
     context.spawn_task(&runtimes.commit, keep_connections_warm(context.clone()));
     context.spawn_task(&runtimes.commit, keep_zonal_buckets_warm(context.clone()));

@@ -37,7 +37,7 @@ async fn late_thread_limits_the_heaviest_writer_until_the_load_ends() {
     let (late_runtime, (_stop_sender, stop_receiver)) = (runtime.handle().clone(), oneshot::channel::<()>());
     std::thread::spawn(move || runtime.block_on(stop_receiver));
     let (emulator, is_late) = (start_emulator(), Arc::new(AtomicBool::new(true)));
-    let mut options = create_options(&emulator);
+    let mut options = NodeOptions { limits_rates: true, ..create_options(&emulator) };
     let [connection, read, commit, background] = [(); 4].map(|()| Handle::current());
     let client = late_runtime.clone();
     options.runtimes = Some(Runtimes { client, connections: vec![connection], read, commit, background });
