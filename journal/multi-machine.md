@@ -320,3 +320,20 @@ and writes the inbox itself, and together they overload the emulator, which dela
 | 8 busy loops | `a45169a` plus `9e5eff6` | 15,000 | 0 | 66 / 115 / 696 | 0 |
 | 16 busy loops | The same | 3,000 | 0 | 63 / 109 / 708 | 0 |
 | 16 busy loops, workers at the nodes' priority | `a8c33e9` | 5,241 of 15,000 | 44 | 18,763 / 29,804 / 30,081 | 7 million `late_visibility`, up to 235 s |
+
+## The manual's page for 0.3.0
+
+| Writes/s | Store | Hold p50 / p99 of each run |
+|---|---|---|
+| 15,000, the peak load | One bucket | 52 / 70, 61 / 90, 50 / 66 |
+| 15,000 | Zonal buckets | 21 / 36, 21 / 39, 18 / 29 |
+| 200,000, all acknowledged | One bucket | 99 / 172, 102 / 158, 102 / 154 |
+
+To size a link, count for each write of 310 bytes:
+
+| Node | Receives | Sends |
+|---|---|---|
+| The leader | 310 bytes | 155 for each follower, 150 for the store, and 45 for each of its own clients' writes. Repeats fill up to 150 MB/s to the store while the link has room |
+| A follower | 155, and 310 for each of its own clients' writes | 350 for each of those, and 150 while it writes checkpoints |
+
+At 400,000 writes/s the leader received 125 MB/s and sent 193, in 15,000 packets a second each way. The [journal](network-roofline.md) has the measurements.

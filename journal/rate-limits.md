@@ -57,6 +57,12 @@ so it is off without TLS. A codec that drops what a row shares with the previous
 Those workers sent 350,000 and received 310,000 packets a second for 145,000 requests, before this change. A connection is idle for longer than the delay of a TCP acknowledgement, so presumably most messages get one of their own.
 The profile of a follower's `client` threads is flat: waking and switching take 7% of the machine's samples, and no function of a scan over 1.1%.
 
+## Why they are off by default
+
+On [separate machines](national-on-separate-machines.md#later-builds), every version of the control failed reads at a load that the nodes could serve. At scale 0.55 on 12 nodes, the final one gave seat maps a p99 of 4,783 ms and failed 4,600 reads.
+Without it, the run just before had p99 661 and failed none; holds were no better with it. A thread counts as busy while its hypervisor withholds the core, and all flows of the on-sale are equal, so every client is slowed.
+The gain beside scrapers is real on dedicated cores, so `--rate-limits` keeps it. Counting only the threads' CPU time as busy was not tried.
+
 ## What stands in the way
 
 - **The p99 beside scrapers is 30 to 48 above the unloaded one, not 15.** The control finds the capacity by exceeding it, and clients follow about three rounds later. The share then dips below a buyer's load, and seat maps wait up to 0.9 s.

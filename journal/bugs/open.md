@@ -8,14 +8,16 @@
 | A read as of a time omits a late insert of 0.3.0 | Such an insert has no time until it is logged | Only `restore` [refuses those times](restore-by-time-omits-earlier-release-insert.md). No test shows the read |
 | `limits/zonal_collection_falls_behind`: while a node is killed every 1.5 s, a zonal bucket [keeps slots for 70 to 81 s](../promise-check-0.5.md) | Not traced | Measure the age of the floor and the progress of each collection. It has no expected failure |
 | A pause that a hypervisor hides | No clock of the guest shows it | None in the node; see [the options](stalls-of-seven-seeds.md#the-three-wrong-answers) and `known_issue_hidden_pause_serves_a_local_read_beyond_its_staleness_bound` |
-| A failover beside a node of 0.4.0 forgets a period without a clock reading | That node replaces the lease | None in this release; only `fad6f5e` has a test |
+| A failover beside a node of 0.4.0 forgets a period without a clock reading | That node replaces the lease | None in this release; see `known_issue_failover_over_links_of_release_0_4_0_forgets_a_period_without_a_reading` |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
-
+| `limits/zonal_collection_falls_behind` | With a node killed every 1.5 s, the oldest zonal slot reaches 70 to 81 s; the promise is 60. It only costs storage | Not traced |
 
 These tests can fail: [`.ci/upgrade`](starved-upgrade-refuses-old-clients.md), [`.ci/stores`](azurite-accepts-no-connections.md) and the audits on a machine without free CPU time.
 `fault_of_every_node_deposes_nobody...` fails 2 of the seeds 100 to 599 at the commit below: in 218 and 307 a fault of all nodes causes one takeover. They are not traced. None exceeds the budget of repeats. A failover stalls while no node can list the inbox.
 
 ## Seeds that fail
+
+At `68d33188`, three of 70,000 seeds from 180000000 on fail, and none is traced: 180030549 (`Expiry`, a right time is refused), 180064546 (`Progress`, the checkpoint stays behind) and 180090926 (`Progress`, a scan waits).
 
 At `51c6ba89` with the change of `a4c89aca`, one of 9,400 seeds from 172000000 on fails:
 
