@@ -17,6 +17,8 @@ These tests can fail: [`.ci/upgrade`](starved-upgrade-refuses-old-clients.md), [
 
 ## Seeds that fail
 
+At `d897b3dc`, four of the seeds 181000000 to 181099999 fail, and none is traced: 181020026 (`Progress`, the checkpoint stays behind), 181066886 (`Progress`, an index scan waits), 181093410 (`Progress`, the creation of a table waits) and 181077953 (`Expiry`, a right time is refused).
+
 At `68d33188`, three of 70,000 seeds from 180000000 on fail, and none is traced: 180030549 (`Expiry`, a right time is refused), 180064546 (`Progress`, the checkpoint stays behind) and 180090926 (`Progress`, a scan waits).
 
 At `51c6ba89` with the change of `a4c89aca`, one of 9,400 seeds from 172000000 on fails:
