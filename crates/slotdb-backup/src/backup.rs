@@ -15,7 +15,7 @@ use slotdb_format::log::LogPoint;
 use slotdb_format::store::PutCondition;
 use slotdb_history::{UncopiedBatches, retry_if_collected};
 
-use super::copy::{CopySummary, DatabaseCopy};
+use super::copy::{CopyKind, CopySummary, DatabaseCopy};
 use super::destination::BACKUP_MARKER_PATH;
 use super::retry::retry_with_older_checkpoints;
 use super::scan::create_scanner;
@@ -36,7 +36,9 @@ pub async fn back_up_database(
     if let Some(point) = history_start {
         check_history_start(source, source, point).await?;
     }
-    let copy = &DatabaseCopy::start(source, destination, on_progress).await?;
+    let mut copy = DatabaseCopy::start(source, destination, on_progress).await?;
+    copy.kind = CopyKind::Backup;
+    let copy = &copy;
     destination.put_object(BACKUP_MARKER_PATH, Bytes::new(), PutCondition::Overwrite).await?;
     copy.copy_inbox().await?;
 

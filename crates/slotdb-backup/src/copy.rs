@@ -31,12 +31,13 @@ use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::lease::encode_lease_without_holder;
 use slotdb_history::read_recorded_slot;
 use slotdb_lsm::table::TABLE_DIRECTORY;
+use slotdb_mirror::{create_seed_cursor, get_first_slot};
 
 use super::destination::{DATABASE_PATH, PREDECESSOR_PATH, create_object, put_and_read_object};
 use super::inbox::{CONCURRENT_INBOX_COPIES, InboxObject, Reservation, read_inbox, reserve_names};
 use super::legacy_clock::{add_time_lags, convert_legacy_clock, read_legacy_clock};
 use super::verify::{VerifiedObjects, verify_copy};
-use slotdb_store::ObjectClient;
+use slotdb_store::{ObjectClient, read_wall_clock};
 
 /// Each is held in memory whole.
 const CONCURRENT_TABLE_COPIES: usize = 8;
@@ -59,6 +60,15 @@ pub struct CopySummary {
     pub unconfirmed_after: Option<Position>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CopyKind {
+    /// It never has a slot.
+    Backup,
+    Restore,
+    /// Its log continues with that of its source.
+    Mirror,
+}
+
 pub(super) struct DatabaseCopy<'a> {
     source: &'a ObjectClient,
     pub destination: &'a ObjectClient,
@@ -68,8 +78,7 @@ pub(super) struct DatabaseCopy<'a> {
     source_id: Option<Bytes>,
     /// The id of the destination's database.
     pub copy_id: DatabaseId,
-    /// The copy's log continues with that of its source.
-    pub is_mirror: bool,
+    pub kind: CopyKind,
     verified: tokio::sync::Mutex<VerifiedObjects>,
     copied_paths: Mutex<HashSet<String>>,
     copied_bytes: Mutex<u64>,
@@ -109,10 +118,12 @@ impl<'a> DatabaseCopy<'a> {
         if read_id(destination).await?.is_some_and(|id| id != encode_object(ObjectKind::Database, &copy_id)) {
             return Err(create_not_empty_error(DATABASE_PATH));
         }
-        Self::resume(source, destination, PutCondition::IfMatch(marker.version), copy_id, on_progress).await
+        let copy =
+            Self::resume(source, destination, PutCondition::IfMatch(marker.version), copy_id, on_progress).await?;
+        Ok(Self { kind: CopyKind::Restore, ..copy })
     }
 
-    /// As [`Self::start`], for a `destination` that holds a finished copy whose floor satisfies `floor_condition`.
+    /// As [`Self::start`], for a `destination` that holds a finished backup whose floor satisfies `floor_condition`.
     pub async fn resume(
         source: &'a ObjectClient,
         destination: &'a ObjectClient,
@@ -128,7 +139,7 @@ impl<'a> DatabaseCopy<'a> {
             floor_condition,
             source_id,
             copy_id,
-            is_mirror: false,
+            kind: CopyKind::Backup,
             verified,
             copied_paths,
             copied_bytes,
@@ -256,9 +267,12 @@ impl<'a> DatabaseCopy<'a> {
 
     /// Makes `record`, which [`Self::verify_record`] has accepted, the copy's newest checkpoint.
     pub async fn publish_checkpoint(&self, record: CheckpointRecord) -> Result<CopySummary, StorageError> {
-        let cursor = match self.is_mirror {
-            true => slotdb_mirror::create_seed_cursor(&record.cursor),
-            false => LogCursor { head: record.cursor.head, ..LogCursor::default() },
+        let head = record.cursor.head;
+        let first_slot = get_first_slot(head.time.max(read_wall_clock()));
+        let cursor = match self.kind {
+            CopyKind::Backup => LogCursor { head, ..LogCursor::default() },
+            CopyKind::Restore => LogCursor { head, resume_slot: first_slot, ..LogCursor::default() },
+            CopyKind::Mirror => create_seed_cursor(&record.cursor, first_slot),
         };
         let record = CheckpointRecord {
             cursor,

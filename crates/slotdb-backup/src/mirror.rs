@@ -10,17 +10,18 @@ use slotdb_format::log::LogPoint;
 use slotdb_format::model::{Intent, MirrorSetting, Operation, Query, QueryResult};
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::inbox::decode_inbox_object;
-use slotdb_format::stored::witness::{Witness, WitnessStatus};
+use slotdb_format::stored::witness::{Witness, WitnessLocation, WitnessStatus};
 use slotdb_format::wire::MIRROR_SLOT_INTERVAL;
 use slotdb_history::UncopiedBatches;
 use slotdb_lsm::compaction::TreeConfig;
-use slotdb_mirror::{Promoter, Promotion, create_witness, find_promotion, finish_copy, read_witness};
+use slotdb_mirror::{Promoter, Promotion, find_promotion, finish_copy, read_witness};
+use slotdb_mirror::{RESERVATION, check_reservation, create_reservation, require_location};
 use slotdb_store::{
     HistoryScanner, ObjectClient, RETRY_TIMEOUT, StorageConfig, create_table_cache, start_engine, start_threads,
 };
 use slotdb_txn::{Catalog, State};
 
-use crate::copy::{DatabaseCopy, create_not_empty_error, require_empty_prefix};
+use crate::copy::{CopyKind, DatabaseCopy, create_not_empty_error, require_empty_prefix};
 use crate::destination::{DATABASE_PATH, read_copy_id, require_finished_copy};
 use crate::fallback::open_source;
 use crate::inbox::{list_inbox, read_objects};
@@ -29,32 +30,20 @@ use crate::scan::create_scanner;
 use crate::seal::close_direct_path;
 
 /// Creates the witnesses of a new mirror of the database `primary_id` in the empty prefixes `mirror` and `third_bucket`,
-/// which has its URL. Returns the mirror's id. It continues an earlier call with the same arguments.
+/// which has its URL. Returns the mirror's id. It continues an earlier call with the same arguments, whose result is
+/// `current_id` if the primary's setting names it. It never returns the id of a mirror that was seeded and then removed.
 pub async fn reserve_mirror(
     primary_id: DatabaseId,
+    current_id: Option<DatabaseId>,
     mirror: &ObjectClient,
     third_bucket: Option<(&str, &ObjectClient)>,
 ) -> Result<DatabaseId, StorageError> {
-    let third_url = third_bucket.map(|(url, _)| url.to_owned());
-    let mut expected = Witness::new(primary_id, DatabaseId(rand::random()), third_url);
-    if read_witness(mirror).await?.is_none() {
-        for client in [mirror].into_iter().chain(third_bucket.map(|(_, client)| client)) {
-            require_empty_prefix(client).await?;
-        }
+    let (third_url, third_bucket) = third_bucket.map(|(url, client)| (url.to_owned(), client)).unzip();
+    let witness = Witness::new(primary_id, current_id.unwrap_or_else(|| DatabaseId(rand::random())), third_url);
+    match current_id {
+        Some(mirror_id) => check_reservation(&witness, (mirror, third_bucket)).await.map(|()| mirror_id),
+        None => create_reservation(witness, (mirror, third_bucket), require_empty_prefix).await,
     }
-    let stored = create_witness(mirror, &expected).await?;
-    expected.mirror_id = stored.mirror_id;
-    if (stored.primary_id, stored.status) == (primary_id, expected.status) && stored != expected {
-        let flag = stored.third_url.map_or("no --witness".to_owned(), |url| format!("--witness {url}"));
-        return Err(StorageError::InvalidArgument(format!("the mirror in this prefix was added with {flag}")));
-    }
-    match third_bucket {
-        _ if stored != expected => {}
-        Some((_, client))
-            if (Witness { revoked_revision: 0, ..create_witness(client, &expected).await? }) != expected => {}
-        _ => return Ok(expected.mirror_id),
-    }
-    Err(create_not_empty_error(&ObjectName::Witness.to_string()))
 }
 
 /// Writes the state of `primary` at `position`, the end of a committed batch, into the prefix that [`reserve_mirror`] has
@@ -66,7 +55,13 @@ pub async fn seed_mirror(
     on_progress: &(dyn Fn(u64) + Sync),
 ) -> Result<(), StorageError> {
     let (floor, floor_condition) = read_floor(mirror).await?;
-    let is_resumed = floor_condition != PutCondition::CreateOnly;
+    // The seed replaces only that floor, so a paused one cannot take the prefix from a later mirror.
+    if read_witness(mirror).await?.is_none_or(|(witness, _)| witness.mirror_id != mirror_id) {
+        return Err(StorageError::InvalidArgument(format!(
+            "the prefix no longer has the witness of mirror {mirror_id}"
+        )));
+    }
+    let is_resumed = floor_condition != PutCondition::CreateOnly && floor != RESERVATION;
     if is_resumed && floor.checkpoint_number != INCOMPLETE_COPY {
         return match read_copy_id(mirror).await? == mirror_id {
             true => Ok(()),
@@ -77,7 +72,7 @@ pub async fn seed_mirror(
     let point = Some(LogPoint::Position(position));
     let (primary, checkpoint) = &open_source(primary, point).await?;
     let mut copy = DatabaseCopy::claim_prefix(primary, mirror, floor_condition, mirror_id, on_progress).await?;
-    copy.is_mirror = true;
+    copy.kind = CopyKind::Mirror;
     copy.adopt_tables().await?;
     // The tables of an interrupted call may have values that a purge has since erased, so the mirror repeats the purge.
     let progress = if is_resumed { PurgeProgress::default() } else { checkpoint.record.history.purge };
@@ -103,6 +98,9 @@ pub async fn promote_database(
         Err(error) => return Err(error),
     };
     problem.map_or(Ok(()), |problem| Err(StorageError::InvalidArgument(problem)))?;
+    if let Some(bucket) = third_bucket {
+        require_location(bucket, mirror_id, WitnessLocation::ThirdBucket).await?;
+    }
     let cache = create_table_cache(mirror.clone(), &StorageConfig::default());
     let create_engine = || start_engine(cache.clone(), TreeConfig::default());
     let draw_integer = rand::random_range;

@@ -213,6 +213,12 @@ pub enum PlantedBug {
     AcceptTimeWhileAhead,
     /// A leader copies its batches to the mirror before they have committed.
     MirrorCopiesUncommitted,
+    /// A node uses whatever bucket its own settings give for the mirror's URL.
+    UseUnidentifiedMirror,
+    /// `mirror add` continues with any attached witness of the same primary.
+    AdoptWitnessOfRemovedMirror,
+    /// The log of a new mirror starts at slot 0, as that of an earlier one in its prefix did.
+    ReuseSlotNumbersOfPrefix,
     /// A batch is copied with its references to the segments of the primary.
     MirrorCopiesReferences,
     /// A node reports a segment as mirrored although its PUT to the mirror has failed.

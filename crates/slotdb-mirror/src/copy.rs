@@ -16,7 +16,7 @@ use futures::future::OptionFuture;
 use futures::task::SpawnExt;
 use futures::{SinkExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use slotdb_checkpoint::{SegmentFetcher, StorageError, read_floor, read_newest};
+use slotdb_checkpoint::{SegmentFetcher, StorageError, read_floor};
 use slotdb_format::ids::{DatabaseId, NodeId, Position};
 use slotdb_format::log::{EpochMode, LogCursor, LogHead, SealedBatch};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
@@ -29,6 +29,7 @@ use slotdb_lsm::compaction::Spawner;
 use slotdb_lsm::segments::SegmentReader;
 
 use crate::epoch::{MirrorBucket, MirrorEpoch, TakeoverResult, read_log};
+use crate::identity::read_mirror_checkpoint;
 use crate::source::{BatchQueue, BatchSource, inline_values};
 use crate::witness::read_witness;
 
@@ -142,7 +143,7 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
     /// Reads the witness first, so that it does not compete with a promoter.
     async fn take_over(&self, node_id: NodeId) -> Result<TakeoverResult<B>, StorageError> {
         let CopyTask { mirror, mirror_id, .. } = &self.task;
-        let (witness, newest) = futures::join!(read_witness(mirror), read_newest(mirror));
+        let (witness, newest) = futures::join!(read_witness(mirror), read_mirror_checkpoint(mirror, *mirror_id));
         let is_attached = witness?
             .is_some_and(|(witness, _)| witness.mirror_id == *mirror_id && witness.status == WitnessStatus::Attached);
         if !is_attached && !is_planted(PlantedBug::MirrorCopyIgnoresView) {
@@ -270,7 +271,7 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
         let (mirror, mut known_number) = (&self.task.mirror, None);
         loop {
             if read_floor(mirror).await.is_ok_and(|(floor, _)| Some(floor.checkpoint_number) != known_number)
-                && let Ok(newest) = read_newest(mirror).await
+                && let Ok(newest) = read_mirror_checkpoint(mirror, self.task.mirror_id).await
                 && newest.record.cursor.get_role().mode == EpochMode::Copy
             {
                 let (head, record) = (newest.record.cursor.head, newest.record);

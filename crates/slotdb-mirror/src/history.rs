@@ -5,9 +5,23 @@ use slotdb_checkpoint::{CheckpointRecord, PurgeProgress, RetainedHistory};
 use slotdb_format::codec::MAX_FORMAT_VERSION;
 use slotdb_format::ids::{EpochId, NodeId, Position, SlotNumber};
 use slotdb_format::log::{EpochMode, EpochRole, LiveEpoch, LogCursor};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::time::Timestamp;
 
 /// Positions stay below this, so that JavaScript and JSON tools read them exactly.
 const POSITION_LIMIT: u64 = 1 << 53;
+/// Several times the highest rate of any log, fences included.
+const SLOTS_PER_MS: u64 = 16;
+/// The name of a reserved inbox object needs a claim slot below 2^48. [`get_first_slot`] reaches this in the year 2248.
+const MAX_FIRST_SLOT: u64 = 1 << 47;
+
+/// The number at which the log of a mirror or a restore starts that is created at `time`. It is above every slot of an
+/// earlier database in the same prefix, so the writes of that one's paused leaders land below the floor, where no reader
+/// looks. If `time` is wrong, the two logs are still far apart unless the earlier one ends just above this slot.
+pub fn get_first_slot(time: Timestamp) -> SlotNumber {
+    let time_ms = if is_planted(PlantedBug::ReuseSlotNumbersOfPrefix) { 0 } else { time.0 };
+    SlotNumber(time_ms.saturating_mul(SLOTS_PER_MS).min(MAX_FIRST_SLOT))
+}
 
 /// The gap is random, so that two restores of one source do not share positions either. It is 2^40 to 2^44 after a small
 /// `source_position`, and shrinks with the remaining positions, so that no chain of restores exhausts them.
@@ -27,15 +41,15 @@ pub fn restart_history(record: &mut CheckpointRecord, erased_position: Position)
 }
 
 /// The start of the log of a mirror whose first checkpoint is that of the primary at `source`. Its epoch has no slot.
-/// It gives the log its mode, and the first claim a predecessor.
-pub fn create_seed_cursor(source: &LogCursor) -> LogCursor {
+/// It gives the log its mode, and the first claim a predecessor. `first_slot` is from [`get_first_slot`].
+pub fn create_seed_cursor(source: &LogCursor, first_slot: SlotNumber) -> LogCursor {
     let epoch = LiveEpoch {
-        id: EpochId { claim_slot: SlotNumber(0), node_id: NodeId(0) },
+        id: EpochId { claim_slot: first_slot, node_id: NodeId(0) },
         format_version: MAX_FORMAT_VERSION,
         zonal: None,
         role: EpochRole { mode: EpochMode::Copy, ..source.get_role() },
         resume_head: source.head,
         resume_zonal_slot: None,
     };
-    LogCursor { head: source.head, resume_slot: SlotNumber(1), window: 1, epoch: Some(epoch) }
+    LogCursor { head: source.head, resume_slot: first_slot.next(), window: 1, epoch: Some(epoch) }
 }

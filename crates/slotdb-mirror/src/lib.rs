@@ -5,13 +5,17 @@
 mod copy;
 mod epoch;
 mod history;
+mod identity;
 mod promotion;
+mod reservation;
 mod source;
 mod witness;
 
 pub use copy::{CopyTask, finish_copy, run_copy};
 pub use epoch::MirrorBucket;
-pub use history::{create_seed_cursor, draw_start_position, restart_history};
+pub use history::{create_seed_cursor, draw_start_position, get_first_slot, restart_history};
+pub use identity::{read_mirror_checkpoint, require_location};
 pub use promotion::{Promoter, Promotion, find_promotion};
+pub use reservation::{RESERVATION, check_reservation, create_reservation};
 pub use source::BatchQueue;
-pub use witness::{check_witness, create_witness, detach_mirror, read_witness, revoke_settings};
+pub use witness::{check_witness, detach_mirror, read_witness, revoke_settings};

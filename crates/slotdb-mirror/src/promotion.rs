@@ -23,6 +23,7 @@ use slotdb_txn::Catalog;
 
 use crate::epoch::{MirrorBucket, MirrorEpoch, TakeoverResult, read_log};
 use crate::history::{draw_start_position, restart_history};
+use crate::identity::read_mirror_checkpoint;
 use crate::source::{BatchQueue, BatchSource};
 use crate::witness::{raise_status, read_witness, update_witness};
 
@@ -96,7 +97,7 @@ where
     pub async fn promote_mirror(mut self) -> Result<Promotion, StorageError> {
         let (mirror, mut lossy_fork) = (self.mirror, None);
         for _ in 0..MAX_ATTEMPTS {
-            let Newest { record, floor_condition } = read_newest(mirror).await?;
+            let Newest { record, floor_condition } = read_mirror_checkpoint(mirror, self.mirror_id).await?;
             if record.cursor.get_role().mode == EpochMode::Async {
                 return self.read_promotion(&record).await;
             }

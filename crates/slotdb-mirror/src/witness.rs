@@ -36,7 +36,7 @@ pub async fn check_witness(
 }
 
 /// Creates `witness` in `bucket`, unless that has a witness. Returns the one that it has afterwards.
-pub async fn create_witness(bucket: &impl CheckpointBucket, witness: &Witness) -> Result<Witness, StorageError> {
+pub(crate) async fn create_witness(bucket: &impl CheckpointBucket, witness: &Witness) -> Result<Witness, StorageError> {
     let path = ObjectName::Witness.to_string();
     let result = bucket.put_object(&path, witness.encode(), PutCondition::CreateOnly).await;
     // The retry of a PUT whose reply was lost fails its condition.

@@ -39,6 +39,14 @@ impl Checkpoints {
         let (service, checkpoint) = result
             .map_err(|error| NodeError::Internal(error.to_string()))?
             .map_err(|error| NodeError::from_bucket(&options.bucket, &error))?;
+        let (replacement, task_context) = (service.wait_for_replacement(), context.clone());
+        context.spawn_task(&context.runtimes.background, async move {
+            replacement.await;
+            let (url, database_id) = (task_context.options.bucket.get_url(), task_context.identity.database_id);
+            let cause =
+                format!("its object database no longer has this node's id {database_id}, so the prefix was replaced");
+            task_context.stop(Err(NodeError::Bucket { url: url.to_owned(), cause }));
+        });
         context
             .jobs
             .get_or_init(|| service.get_jobs().clone())

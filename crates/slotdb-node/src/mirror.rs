@@ -38,10 +38,8 @@ impl MirrorTasks {
             MirrorOutput::ReadWitness { setting, location, sent_at } => {
                 let (mirror_id, client) = (setting.mirror_id, get_client(context, setting));
                 context.spawn_essential_task(runtime, "witness", async move {
-                    let reading = match client.open_bucket(location).await {
-                        Ok(opened) => {
-                            check_witness(&opened.direct_client, task_context.identity.database_id, mirror_id).await
-                        }
+                    let reading = match client.open_for_witness(location).await {
+                        Ok(bucket) => check_witness(bucket, task_context.identity.database_id, mirror_id).await,
                         Err(error) => WitnessReading::Unavailable(error),
                     };
                     send_input(&task_context, MirrorInput::Witness { mirror_id, location, sent_at, reading });

@@ -1,8 +1,12 @@
 //! A node's connections to the bucket of a mirror, and to that of its second witness.
+//!
+//! Invariant: the node sends a bucket nothing but reads of its witness and its floor, for itself or for a peer, until those
+//! have shown that its own settings resolve the setting's URL to that mirror.
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::model::MirrorSetting;
 use slotdb_format::store_proxy::BucketId;
 use slotdb_format::stored::witness::WitnessLocation;
+use slotdb_mirror::require_location;
 use slotdb_store::{Bucket, MirrorAccess, ObjectClient, StoreRoutes};
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
@@ -23,9 +27,9 @@ pub struct OpenedBucket {
     /// Requests to the mirror may go through other nodes.
     pub bucket: Bucket,
     pub client: ObjectClient,
-    /// For the reads of the witness, which report whether this node itself has access.
-    pub direct_client: ObjectClient,
-    has_checksum: OnceCell<()>,
+    direct_client: ObjectClient,
+    /// Set once the bucket is identified, and enforces a checksum.
+    is_checked: OnceCell<()>,
 }
 
 impl MirrorClient {
@@ -44,11 +48,20 @@ impl MirrorClient {
 
     pub async fn open_for_writes(&self, location: WitnessLocation) -> Result<&OpenedBucket, String> {
         let opened = self.open_bucket(location).await?;
-        let result = opened.has_checksum.get_or_try_init(|| opened.bucket.select_checksum()).await;
-        result.map(|()| opened).map_err(|error| error.to_string())
+        let check_bucket = async || {
+            let identification = require_location(&opened.direct_client, self.setting.mirror_id, location);
+            identification.await.map_err(|error| error.to_string())?;
+            opened.bucket.select_checksum().await.map_err(|error| error.to_string())
+        };
+        opened.is_checked.get_or_try_init(check_bucket).await.map(|()| opened)
     }
 
-    pub async fn open_bucket(&self, location: WitnessLocation) -> Result<&OpenedBucket, String> {
+    /// For the reads of the witness, which check its ids themselves and report whether this node has access.
+    pub async fn open_for_witness(&self, location: WitnessLocation) -> Result<&ObjectClient, String> {
+        Ok(&self.open_bucket(location).await?.direct_client)
+    }
+
+    async fn open_bucket(&self, location: WitnessLocation) -> Result<&OpenedBucket, String> {
         let open = async || {
             let (options, access) = (self.own_bucket.get_options().clone(), self.access.clone());
             let (setting, routes) = (self.setting.clone(), self.routes.clone());
@@ -68,7 +81,7 @@ impl MirrorClient {
                     bucket,
                     client,
                     direct_client,
-                    has_checksum: OnceCell::new(),
+                    is_checked: OnceCell::new(),
                 })
             };
             let opened = self.runtime.spawn_blocking(open).await.map_err(|error| error.to_string())?;

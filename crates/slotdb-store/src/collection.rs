@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::bucket::Bucket;
 use crate::object_client::{ObjectClient, to_storage_error};
+use crate::ownership::OwnedPrefix;
 use crate::zonal::ZonalBuckets;
 
 const MIN_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
@@ -70,14 +71,15 @@ impl Schedule {
 
 /// Collects the regional bucket. The progress of a purge also covers the zonal buckets.
 pub(crate) async fn run_collector(
-    client: ObjectClient,
+    prefix: OwnedPrefix,
     publications: Publications,
     collected: watch::Sender<CollectionProgress>,
 ) {
     let (mut schedule, mut collector) = (Schedule::new(publications), Collector::default());
+    let client = &prefix.client;
     while let Some(publication) = schedule.wait_for_publication().await {
         let collect = async {
-            let progress = collector.collect_garbage(&client, &publication).await?;
+            let progress = collector.collect_garbage(&prefix, &publication).await?;
             if let Some(buckets) = client.get_zonal_buckets()
                 && publication.record.history.purge.is_collecting()
             {

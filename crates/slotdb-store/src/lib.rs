@@ -10,6 +10,7 @@ mod history;
 mod jobs;
 mod machine_clock;
 mod object_client;
+mod ownership;
 mod read_budgets;
 mod segments;
 mod service;

@@ -26,6 +26,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::background::BackgroundRuntime;
 use crate::collection::{Publications, run_collector, run_zonal_collectors};
+use crate::ownership::OwnedPrefix;
 use crate::{JobService, ObjectClient, StorageConfig, create_table_cache};
 
 /// A node holds its memory layers until it sees their checkpoint, so it polls this often in each
@@ -57,6 +58,7 @@ pub struct LogEnd {
 
 struct Shared {
     client: ObjectClient,
+    prefix: OwnedPrefix,
     cache: Arc<TableCache>,
     history: History<ObjectClient>,
     jobs: Arc<JobService>,
@@ -87,7 +89,8 @@ impl CheckpointService {
     ) -> Result<(Self, Checkpoint), StorageError> {
         let client = client.with_floor_interval().with_transfer_windows();
         let cache = create_table_cache(client.clone(), &config);
-        let record = read_newest(&client).await?.record;
+        let (prefix, newest) = futures::try_join!(OwnedPrefix::open(client.clone()), read_newest(&client))?;
+        let record = newest.record;
         let reader = record.open_reader(&cache)?;
         cache.release_written_tables(&[], record.engine.settled_below);
         let checkpoint = record.to_checkpoint(reader.clone());
@@ -100,6 +103,7 @@ impl CheckpointService {
             jobs: Arc::new(JobService::new(client.clone(), cache.clone(), segment_fetcher, config.get_tree_config())),
             job_config: config.get_job_config(),
             client,
+            prefix,
             cache,
             retention: Retention { default_ms, ..Retention::default() },
             newest: watch::Sender::new(Arc::new(record)),
@@ -123,7 +127,7 @@ impl CheckpointService {
         tasks.spawn(follow_checkpoints(shared.clone(), reader, on_checkpoint));
         tasks.spawn(run_writer(shared.clone(), publication_sender));
         tasks.spawn(run_zonal_collectors(shared.client.clone(), publications.clone()));
-        tasks.spawn(run_collector(shared.client.clone(), publications, shared.collected.clone()));
+        tasks.spawn(run_collector(shared.prefix.clone(), publications, shared.collected.clone()));
         Ok((Self { shared, _tasks: Arc::new(tasks) }, checkpoint))
     }
 
@@ -138,6 +142,11 @@ impl CheckpointService {
     /// Sets [`Checkpointer::pinned_position`]. Call it before [`Self::write_checkpoint`].
     pub fn pin_history(&self, position: Option<Position>) {
         *self.shared.pinned_position.lock() = position;
+    }
+
+    /// Completes once the prefix holds another database than when the service was opened. The node must then stop.
+    pub fn wait_for_replacement(&self) -> impl Future<Output = ()> + use<> {
+        self.shared.prefix.replacement.clone().cancelled_owned()
     }
 
     pub fn get_jobs(&self) -> &Arc<JobService> {
@@ -307,10 +316,18 @@ async fn erase_purged_copies(shared: &Shared) {
 
 async fn open_newer_checkpoint(shared: &Shared) -> Result<Option<Arc<TableReader>>, StorageError> {
     let (floor, _) = read_floor(&shared.client).await?;
-    if floor.checkpoint_number <= shared.newest.borrow().number {
+    let known_number = shared.newest.borrow().number;
+    if floor.checkpoint_number == known_number {
         return Ok(None);
     }
     let record = Arc::new(read_newest(&shared.client).await?.record);
+    // The numbers of a mirror or a restore start at random, so a later database in this prefix has no such successor.
+    if record.number != known_number.next() {
+        shared.prefix.require_ownership().await?;
+    }
+    if record.number <= known_number {
+        return Ok(None);
+    }
     let reader = record.open_reader(&shared.cache)?;
     shared.cache.release_written_tables(&record.engine.tables, record.engine.settled_below);
     shared.history.observe_checkpoint(record.clone());

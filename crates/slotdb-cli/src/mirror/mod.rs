@@ -145,10 +145,13 @@ async fn add_mirror(args: AddArgs, database: &Database, printer: &mut Printer) -
     if let Some(bucket) = &third_bucket {
         bucket.check_requirements().await.context("cannot use the bucket of --witness")?;
     }
+    bucket.require_separate_buckets(&mirror, third_bucket.as_ref()).await?;
     let (primary, mirror) = (ObjectClient::from_bucket(&bucket), ObjectClient::from_bucket(&mirror));
     let third_bucket = third_bucket.as_ref().map(ObjectClient::from_bucket);
+    let current_id = current.as_ref().map(|current| current.mirror_id);
     let mirror_id =
-        reserve_mirror(primary_id, &mirror, setting.witness_url.as_deref().zip(third_bucket.as_ref())).await?;
+        reserve_mirror(primary_id, current_id, &mirror, setting.witness_url.as_deref().zip(third_bucket.as_ref()))
+            .await?;
     if current.is_none_or(|current| current.mirror_id != mirror_id) {
         database.set_mirror(mirror_id, true, Some(MirrorSetting { mirror_id, ..setting })).await?;
     }

@@ -6,16 +6,18 @@ use super::store_clock::StoreClock;
 use super::{Bucket, BucketError, BucketOptions, Credentials, parse_bucket_url};
 
 /// Each precedes the name of a provider's variable, as in `SLOTDB_MIRROR_AWS_ACCESS_KEY_ID`.
-const MIRROR_VARIABLE_PREFIX: &str = "SLOTDB_MIRROR_";
-const WITNESS_VARIABLE_PREFIX: &str = "SLOTDB_WITNESS_";
+pub(super) const MIRROR_VARIABLE_PREFIX: &str = "SLOTDB_MIRROR_";
+pub(super) const WITNESS_VARIABLE_PREFIX: &str = "SLOTDB_WITNESS_";
 const PROVIDER_PREFIXES: [&str; 3] = ["AWS_", "GOOGLE_", "AZURE_"];
 const REGION_VARIABLE: &str = "AWS_REGION";
+/// A key of AWS KMS exists in one region, and S3 accepts only a key of the bucket's region.
+const KMS_KEY_VARIABLE: &str = "AWS_SSE_KMS_KEY_ID";
 
 /// How a process reaches the mirror. The log has only its URL, so that no client can direct a node's credentials to
 /// another server.
 ///
 /// The variables `SLOTDB_MIRROR_AWS_*`, `SLOTDB_MIRROR_GOOGLE_*` and `SLOTDB_MIRROR_AZURE_*` replace all settings of the
-/// primary's bucket. Without any, or with only the region, the mirror has the primary's endpoint and credentials.
+/// primary's bucket. Without any, or with only the region and the KMS key, the mirror has the primary's endpoint and credentials.
 /// The variables `SLOTDB_WITNESS_*` do the same for a witness in a third bucket.
 #[derive(Clone, Debug, Default)]
 pub struct MirrorAccess {
@@ -51,6 +53,9 @@ impl Bucket {
         // This refuses `memory`, which would end with the process.
         parse_bucket_url(url)?;
         let (options, environment) = select_settings(primary, url, access, Environment::read());
+        if url.starts_with("s3:") {
+            check_kms_key(variable_prefix, &environment)?;
+        }
         Self::create(options, BucketClass::Regional, &StoreClock::default(), &environment).map_err(
             |error| match error {
                 BucketError::InvalidVariable { name, reason }
@@ -64,7 +69,23 @@ impl Bucket {
     }
 }
 
-fn select_settings(
+/// Fails if the remote bucket would inherit the ARN of a KMS key of another region. An alias or an id may exist in both.
+fn check_kms_key(variable_prefix: &str, Environment(variables): &Environment) -> Result<(), BucketError> {
+    let get_value = |name: &str| variables.get(name).and_then(|value| value.to_str());
+    let own_name = format!("{variable_prefix}{KMS_KEY_VARIABLE}");
+    let inherited_key = get_value(KMS_KEY_VARIABLE).filter(|_| !variables.contains_key(&own_name));
+    // arn:PARTITION:kms:REGION:ACCOUNT:RESOURCE
+    let key_region = inherited_key.and_then(|key| key.strip_prefix("arn:")?.split(':').nth(2));
+    match key_region.zip(get_value(&format!("{variable_prefix}{REGION_VARIABLE}"))) {
+        Some((key_region, region)) if key_region != region => Err(BucketError::InvalidVariable {
+            name: KMS_KEY_VARIABLE.to_owned(),
+            reason: format!("its key is in {key_region}, so a bucket in {region} cannot use it; set {own_name}"),
+        }),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn select_settings(
     primary: &BucketOptions,
     url: &str,
     (variable_prefix, endpoint, credentials): RemoteAccess<'_>,
@@ -76,8 +97,8 @@ fn select_settings(
     });
     let own_variables = Vec::from_iter(own_variables);
     let mut options = BucketOptions { url: url.to_owned(), ..primary.clone() };
-    options.region.take_if(|_| !own_variables.is_empty());
-    if own_variables.iter().any(|(name, _)| name != REGION_VARIABLE) {
+    options.region.take_if(|_| own_variables.iter().any(|(name, _)| name != KMS_KEY_VARIABLE));
+    if own_variables.iter().any(|(name, _)| name != REGION_VARIABLE && name != KMS_KEY_VARIABLE) {
         variables.retain(|name, _| !is_of_provider(name));
         (options.endpoint, options.credentials) = (None, None);
     }
@@ -118,5 +139,21 @@ mod tests {
         let variables = vec!["AWS_REGION=two".to_owned(), "AWS_SESSION_TOKEN=token".to_owned()];
         let settings = describe_settings(&[("SLOTDB_MIRROR_AWS_REGION", "two")]);
         assert_eq!(settings, (Some("http://127.0.0.1:1".to_owned()), true, variables));
+    }
+
+    #[test]
+    fn mirror_in_another_region_needs_its_own_kms_key_and_keeps_the_credentials() {
+        const REGION: (&str, &str) = ("SLOTDB_MIRROR_AWS_REGION", "two");
+        const PRIMARY_KEY: (&str, &str) = ("AWS_SSE_KMS_KEY_ID", "arn:aws:kms:one:1:key/a");
+        const OWN_KEY: (&str, &str) = ("SLOTDB_MIRROR_AWS_SSE_KMS_KEY_ID", "arn:aws:kms:two:1:key/b");
+        let check_variables = |variables: &[(&str, &str)]| {
+            let variables = variables.iter().map(|(name, value)| (name.to_string(), value.into()));
+            check_kms_key(MIRROR_VARIABLE_PREFIX, &Environment(variables.collect())).map_err(|error| error.to_string())
+        };
+        assert!(check_variables(&[REGION, PRIMARY_KEY]).unwrap_err().contains(OWN_KEY.0));
+        assert_eq!(check_variables(&[REGION, (PRIMARY_KEY.0, "alias/tickets")]), Ok(()));
+        assert_eq!(check_variables(&[REGION, PRIMARY_KEY, OWN_KEY]), Ok(()));
+        let (_, has_credentials, variables) = describe_settings(&[REGION, PRIMARY_KEY, OWN_KEY]);
+        assert!(has_credentials && variables.contains(&format!("{}={}", PRIMARY_KEY.0, OWN_KEY.1)), "{variables:?}");
     }
 }

@@ -34,6 +34,7 @@ pub(crate) mod retry;
 #[cfg(test)]
 mod route_tests;
 mod routed_store;
+mod separation;
 mod session;
 #[cfg(test)]
 mod settings_tests;
@@ -73,6 +74,7 @@ pub use providers::{parse_bucket_url, parse_endpoint};
 pub(crate) use retry::retry_request;
 pub use routed_store::StoreRoutes;
 pub(crate) use slot_downloads::join_chunks;
+pub(crate) use startup::DATABASE_OBJECT;
 
 use counters::RequestCounters;
 use direct_store::DirectStore;

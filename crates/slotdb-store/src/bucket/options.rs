@@ -106,6 +106,8 @@ pub enum BucketError {
          use a general purpose bucket, into which `slotdb restore` copies an existing database"
     )]
     DirectoryBucket(String),
+    #[error("{0}")]
+    SharedBucket(String),
     #[error("invalid zonal buckets: {0}")]
     InvalidZonalBuckets(String),
     #[error("the log names a zonal bucket whose URL is unknown, because object {path} is missing or damaged")]

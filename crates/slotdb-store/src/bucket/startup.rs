@@ -12,7 +12,7 @@ use super::retry::{Access, Backoff, retry_request};
 use super::session::parse_zone_id;
 use super::{Bucket, BucketError, parse_bucket_url};
 
-const DATABASE_OBJECT: &str = "database";
+pub(crate) const DATABASE_OBJECT: &str = "database";
 
 impl Bucket {
     /// Returns `None` if no database was created under this prefix. Fails on a newer format.

@@ -14,7 +14,7 @@ use slotdb_format::model::{
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::witness::{Witness, WitnessStatus};
 use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError};
-use slotdb_mirror::{create_seed_cursor, restart_history};
+use slotdb_mirror::{create_seed_cursor, get_first_slot, restart_history};
 
 use super::{Fault, NodeFault, RunReport, Scenario, Simulation, Target};
 use crate::environment::{Command, THIRD_WITNESS_PATH, join_mirror_path};
@@ -126,7 +126,7 @@ impl Simulation {
     fn seed_mirror(&mut self, mut record: CheckpointRecord) -> CheckResult {
         let erased_position = record.history.purge.finished_position;
         restart_history(&mut record, erased_position);
-        record.cursor = create_seed_cursor(&record.cursor);
+        record.cursor = create_seed_cursor(&record.cursor, get_first_slot(record.cursor.head.time));
         record.history.floor_cursor = record.cursor;
         let bucket = &self.context.environment.store.bucket;
         let paths = record.engine.tables.iter().map(ToString::to_string);
