@@ -27,6 +27,7 @@ mod indexes;
 mod maintenance;
 mod member_names;
 mod mirror;
+mod mirror_identity;
 mod process;
 mod providers;
 mod recovery;

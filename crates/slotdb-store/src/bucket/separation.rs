@@ -118,8 +118,11 @@ mod tests {
             let options = BucketOptions::new(url).with_endpoint("http://127.0.0.1:1/east");
             Bucket::create(options, BucketClass::Regional, &StoreClock::default(), &environment).unwrap()
         });
-        let [database, mirror] = [("database", &buckets[0]), ("mirror", &buckets[1])]
-            .map(|(subject, bucket)| Member { subject, bucket, environment: environment.clone() });
+        let [database, mirror] = [("database", &buckets[0]), ("mirror", &buckets[1])].map(|(subject, bucket)| Member {
+            subject,
+            bucket,
+            environment: environment.clone(),
+        });
         let error = mirror.require_separation(&database, &create_probe_path()).await.unwrap_err();
         assert!(error.to_string().contains("SLOTDB_MIRROR_AZURE_*"), "{error}");
     }
