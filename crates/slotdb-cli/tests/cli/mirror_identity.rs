@@ -202,17 +202,18 @@ fn late_slot_of_a_deleted_database_stays_out_of_a_restore_into_its_prefix() {
     };
     let node = start_primary(&store, &[]);
     store.run_command(LIVE, &["backup", "--to", BACKUP]).expect_exit_code(0);
-    put_rows(&node, 10);
+    put_rows(&node, 40);
     drop(node);
     let write_late_slot = delay_last_slot(&store, LIVE);
     delete_objects(&store, LIVE, |_| true);
     store.run_command(BACKUP, &["restore", "--to", LIVE]).expect_exit_code(0);
 
+    let node = Server::start(&mut store.create_command(LIVE, &NODE_ARGUMENTS));
+    put_rows(&node, 1);
     write_late_slot();
     store.run_command(LIVE, &["verify"]).expect_exit_code(0);
-    let node = store.start_node(LIVE, "100");
-    put_rows(&node, 25);
-    assert_eq!(scan_values(&node, &["seats"]), Value::from_iter(0..25));
+    put_rows(&node, 60);
+    assert_eq!(scan_values(&node, &["seats"]), Value::from_iter(0..60));
     store.run_command(LIVE, &["verify"]).expect_exit_code(0);
 }
 
