@@ -76,12 +76,14 @@ impl Bucket {
             detachment: CancellationToken::new(),
             garbage_paths: Mutex::new(paths.into()),
         };
+        let checksum_paths = Mutex::default();
+        let select_checksum = retry_request(|| self.try_select_checksum(&checksum_paths));
         let check_kinds = async {
             probe.create_objects().await?;
             select_error(join_all(probe.list_kinds().map(|kind| probe.check_kind(kind))).await)
         };
-        let result = select_error(<[_; 2]>::from(futures::join!(check_kinds, self.select_checksum())));
-        let garbage_paths = std::mem::take(probe.garbage_paths.get_mut());
+        let result = select_error(<[_; 2]>::from(futures::join!(check_kinds, select_checksum)));
+        let garbage_paths = [std::mem::take(probe.garbage_paths.get_mut()), checksum_paths.into_inner()].concat();
         let deletions =
             garbage_paths.into_iter().map(|path| probe.run_delete(path, RequestKind::Delete, &probe.detachment));
         let deletions = join_all(deletions).await.into_iter().map(|result| result.map(drop));
@@ -101,9 +103,12 @@ impl Bucket {
                 _ => Ok(()),
             }
         };
-        let results = futures::join!(check_create, self.try_select_checksum());
-        let bucket = self.clone();
-        tokio::spawn(async move { bucket.delete_object(&path).await });
+        let garbage_paths = Mutex::new(vec![path.clone()]);
+        let results = futures::join!(check_create, self.try_select_checksum(&garbage_paths));
+        for path in garbage_paths.into_inner() {
+            let bucket = self.clone();
+            tokio::spawn(async move { bucket.delete_object(&path).await });
+        }
         select_error(<[_; 2]>::from(results))
     }
 

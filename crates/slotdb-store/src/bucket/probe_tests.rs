@@ -1,6 +1,6 @@
 //! The probe on stores that each break one rule.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use object_store::client::{HttpRequest, HttpRequestBody};
 use reqwest::header::HeaderName;
@@ -14,6 +14,8 @@ use super::*;
 const REGIONAL_URL: &str = "s3://test/db";
 const ZONAL_URL: &str = "s3://test--az1--x-s3/db";
 const SHA256_HEADERS: [&str; 2] = ["x-amz-content-sha256", "x-amz-checksum-sha256"];
+/// `intact`, with the lowest bit of each byte inverted.
+const DAMAGED_BODY: &[u8] = b"hou`bu";
 
 fn parse_kind(head: &str) -> RequestKind {
     let (mut request, words) = (HttpRequest::new(HttpRequestBody::empty()), Vec::from_iter(head.split(' ')));
@@ -158,11 +160,13 @@ async fn upload_has_a_checksum_that_the_store_enforces_and_md5_only_if_needed() 
 #[tokio::test]
 async fn store_that_keeps_a_damaged_upload_is_refused() {
     fn report_mismatch(head: &str, response: String) -> String {
-        let is_damaged = head.starts_with("PUT") && find_header(head, "content-length") == Some("6");
-        if is_damaged { create_error_response(400, "BadDigest") } else { response }
+        if find_header(head, "x-is-damaged").is_some() { create_error_response(400, "BadDigest") } else { response }
     }
     let emulator = start_emulator();
-    let ignore_checksums = |head: &mut String, _: &mut _| {
+    let ignore_checksums = |head: &mut String, body: &mut Vec<u8>| {
+        if body == DAMAGED_BODY {
+            *head = head.replacen("\r\n", "\r\nx-is-damaged: true\r\n", 1);
+        }
         hide_headers(head, &[&SHA256_HEADERS[..], &["content-md5"]].concat());
         None
     };
@@ -177,6 +181,56 @@ async fn store_that_keeps_a_damaged_upload_is_refused() {
         let result = server.open_bucket(scheme).select_checksum().await;
         assert!(matches!(result, Err(BucketError::ChecksumNotEnforced)), "{result:?}");
     }
+}
+
+#[tokio::test]
+async fn unrelated_refusal_of_a_damaged_upload_is_not_taken_for_an_enforced_checksum() {
+    for refusal_count in 1..=3 {
+        let (emulator, damaged_count) = (start_emulator(), AtomicUsize::new(0));
+        let ignore_sha256 = move |head: &mut String, body: &mut Vec<u8>| {
+            hide_headers(head, &SHA256_HEADERS);
+            (body == DAMAGED_BODY && damaged_count.fetch_add(1, Ordering::Relaxed) < refusal_count)
+                .then(|| create_error_response(400, "ExpiredToken"))
+        };
+        let bucket = TestServer::start_proxy(&emulator, ignore_sha256, |_, response| response).await.open_bucket("s3");
+        bucket.check_requirements().await.unwrap();
+        assert!(bucket.sends_md5.load(Ordering::Relaxed), "after {refusal_count} refusals");
+    }
+}
+
+#[tokio::test]
+async fn store_that_refuses_intact_uploads_too_fails_with_its_own_error() {
+    let emulator = start_emulator();
+    for code in ["ExpiredToken", "InvalidRequest"] {
+        let refuse_uploads =
+            move |head: &mut String, _: &mut _| head.starts_with("PUT").then(|| create_error_response(400, code));
+        let proxy = TestServer::start_proxy(&emulator, refuse_uploads, |_, response| response).await;
+        let result = proxy.open_bucket("s3").select_checksum().await;
+        assert!(result.as_ref().is_err_and(|error| error.to_string().contains(code)), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn store_that_reports_damage_with_an_unknown_code_is_accepted() {
+    let emulator = start_emulator();
+    let refuse_damage =
+        |_: &mut _, body: &mut Vec<u8>| (body == DAMAGED_BODY).then(|| create_error_response(400, "InvalidOperation"));
+    let bucket = TestServer::start_proxy(&emulator, refuse_damage, |_, response| response).await.open_bucket("s3");
+    bucket.select_checksum().await.unwrap();
+    assert!(!bucket.sends_md5.load(Ordering::Relaxed));
+    assert_eq!(bucket.list_page("probe", None, None, None).await.unwrap().objects, []);
+}
+
+#[tokio::test]
+async fn bucket_with_object_lock_gets_md5() {
+    let emulator = start_emulator();
+    let require_md5 = |head: &mut String, _: &mut _| {
+        (head.starts_with("PUT") && find_header(head, "content-md5").is_none())
+            .then(|| create_error_response(400, "InvalidRequest"))
+    };
+    let bucket = TestServer::start_proxy(&emulator, require_md5, |_, response| response).await.open_bucket("s3");
+    bucket.select_checksum().await.unwrap();
+    bucket.put_object(&to_path(SLOT), vec!["slot".into()], PutCondition::CreateOnly).await.unwrap();
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use super::responses::find_element_text;
 pub(super) const INCOMPLETE_UPLOAD_CODES: [&str; 2] = ["RequestTimeout", "IncompleteBody"];
 
 /// With status 400, stores report an upload that was damaged in transit.
-const DAMAGED_UPLOAD_CODES: [&str; 4] =
+pub(super) const DAMAGED_UPLOAD_CODES: [&str; 4] =
     ["BadDigest", "XAmzContentSHA256Mismatch", "XAmzContentChecksumMismatch", "Md5Mismatch"];
 
 /// `object_store` reports the result of one key of a bulk delete only as text. These endings are denials.

@@ -20,7 +20,7 @@ use reqwest::header::CONTENT_LENGTH;
 use slotdb_checkpoint::ARCHIVE_DIRECTORY;
 use slotdb_lsm::table::TABLE_DIRECTORY;
 
-use super::checksum::{DamagedUpload, add_content_md5, damage_body};
+use super::checksum::{ProbeUpload, add_content_md5, damage_body};
 use super::counters::RequestCounters;
 use super::http_client::{create_http_client, is_loopback_host};
 use super::http_errors::{add_causes, create_invalid_request_error};
@@ -132,8 +132,8 @@ impl HttpService for Service {
 
 impl Service {
     async fn prepare_upload(&self, request: &mut HttpRequest) -> Result<(), HttpError> {
-        let damage = request.extensions().get::<DamagedUpload>().copied();
-        if damage.map_or(self.connector.sends_md5.load(Ordering::Relaxed), |damage| damage.has_md5) {
+        let probe = request.extensions().get::<ProbeUpload>().copied();
+        if probe.map_or(self.connector.sends_md5.load(Ordering::Relaxed), |probe| probe.has_md5) {
             add_content_md5(request).await?;
             match &self.connector.server {
                 Server::S3(credentials) => renew_s3_signature(request, credentials).await?,
@@ -141,7 +141,7 @@ impl Service {
                 Server::Google | Server::CredentialSource => {}
             }
         }
-        if damage.is_some() { damage_body(request).await } else { Ok(()) }
+        if probe.is_some_and(|probe| probe.is_damaged) { damage_body(request).await } else { Ok(()) }
     }
 
     async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
