@@ -2,9 +2,13 @@
 //!
 //! Writes and deletions are found in memory. A row that has expired but is not yet reclaimed has no write, so
 //! a load searches the range for it. Where either search is inconclusive, the check fails.
+//!
+//! The cost of a search depends on what the leader has in memory, so it counts towards no limit that makes a
+//! transaction invalid. The range checks of a transaction have a budget of their own.
 
 use bytes::Bytes;
 use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::limits::MAX_EVALUATED_BYTES;
 use slotdb_format::model::{FailureReason, InvalidInput, KeyRange};
 use slotdb_format::time::Timestamp;
 
@@ -13,17 +17,19 @@ use crate::catalog::Table;
 use crate::keyspace::get_creation_position;
 use crate::load::{CheckedRange, Deferred, ExpirySearch};
 
-/// What one row or leaf that a memory layer examines adds to the transaction's evaluation limit.
+/// What one row or leaf that a memory layer examines adds to the cost of the transaction's range checks.
 const STEP_EVALUATION_BYTES: usize = 64;
 /// The same for one key of the overlay, which is only compared.
 const OVERLAY_KEY_BYTES: usize = 8;
 
+/// `spent_bytes` is the cost of the transaction's earlier range checks, to which this one's is added.
 pub(super) fn check_range(
     view: &mut View<'_, '_>,
     table: &Table,
     index: Option<&str>,
     range: &KeyRange,
     position: Position,
+    spent_bytes: &mut usize,
 ) -> Result<(), Stop> {
     // The page precedes the upgrade. Reading it again waits for the rebuild.
     if table.indexes.iter().any(|candidate| Some(&*candidate.name) == index && candidate.is_rebuilding()) {
@@ -42,7 +48,7 @@ pub(super) fn check_range(
         Some(Bytes::new())
     } else {
         let checked = CheckedRange { table_keyspace: table.keyspace, keyspace, range: range.clone(), position };
-        find_changed_key(view, checked)?.map(|key| if index.is_some() { Bytes::new() } else { key })
+        find_changed_key(view, checked, spent_bytes)?.map(|key| if index.is_some() { Bytes::new() } else { key })
     };
     changed_key.map_or(Ok(()), |key| Err(view.create_rejection(table, &key, FailureReason::RangeChanged, None)))
 }
@@ -67,18 +73,22 @@ pub(super) fn request_range(
 }
 
 /// A key that was written or has expired after the position; an empty key if the search is inconclusive, as it is
-/// once the transaction's earlier checks have used up its evaluation limit.
-fn find_changed_key(view: &mut View<'_, '_>, checked: CheckedRange) -> Result<Option<Bytes>, Deferred> {
-    if view.check_evaluation_limit().is_err() {
+/// once the transaction's earlier range checks have used up their budget.
+fn find_changed_key(
+    view: &mut View<'_, '_>,
+    checked: CheckedRange,
+    spent_bytes: &mut usize,
+) -> Result<Option<Bytes>, Deferred> {
+    if *spent_bytes > MAX_EVALUATED_BYTES {
         return Ok(Some(Bytes::new()));
     }
     let CheckedRange { keyspace, ref range, position, .. } = checked;
-    if let Some(key) = find_uncommitted_change(view, (keyspace, range), position)? {
+    if let Some(key) = find_uncommitted_change(view, (keyspace, range), position, spent_bytes)? {
         return Ok(Some(key));
     }
     let mut step_count = 0;
     let written_key = view.state.find_change((keyspace, range), position, &mut step_count, view.loader)?;
-    spend_bytes(view, step_count * STEP_EVALUATION_BYTES)?;
+    spend_bytes(view, spent_bytes, step_count * STEP_EVALUATION_BYTES)?;
     written_key.map_or_else(|| find_expired_key(view, checked), |key| Ok(Some(key)))
 }
 
@@ -88,13 +98,14 @@ fn find_uncommitted_change(
     view: &mut View<'_, '_>,
     (keyspace, range): (KeyspaceId, &KeyRange),
     position: Position,
+    spent_bytes: &mut usize,
 ) -> Result<Option<Bytes>, Deferred> {
     let (expiry_times, mut key_count) = (get_first_time(view, position)..=view.time, 0);
     let changed_key = view.overlay.iter_range(keyspace, range, &mut key_count).find_map(|(key, write)| {
         let has_expired = write.get_expiry().is_some_and(|expires_at| expiry_times.contains(&expires_at));
         (write.position > position || has_expired).then(|| Bytes::copy_from_slice(key))
     });
-    spend_bytes(view, key_count * OVERLAY_KEY_BYTES)?;
+    spend_bytes(view, spent_bytes, key_count * OVERLAY_KEY_BYTES)?;
     Ok(changed_key)
 }
 
@@ -120,7 +131,7 @@ fn get_first_time(view: &View<'_, '_>, position: Position) -> Timestamp {
     Timestamp(view.state.get_time_at(position).0.saturating_add(1))
 }
 
-fn spend_bytes(view: &mut View<'_, '_>, byte_count: usize) -> Result<(), Deferred> {
-    view.evaluated_bytes += byte_count;
+fn spend_bytes(view: &mut View<'_, '_>, spent_bytes: &mut usize, byte_count: usize) -> Result<(), Deferred> {
+    *spent_bytes += byte_count;
     view.json.spend_bytes(byte_count)
 }

@@ -39,6 +39,8 @@ struct Evaluation<'a> {
     counted_rows: HashSet<StateKey>,
     /// The total size of the fields that checks have decoded.
     compared_bytes: usize,
+    /// The cost of the range checks.
+    range_check_bytes: usize,
     /// The total size of the stored values that were needed.
     read_bytes: usize,
     /// The rows that range deletions have removed.
@@ -79,7 +81,7 @@ pub(super) fn evaluate_transaction(view: &mut View<'_, '_>, transaction: &Transa
             }
             Check::RangeUnchanged { table, index, range, position } => {
                 let table = evaluation.get_table(view, table)?;
-                check_range(view, table, index.as_deref(), range, *position)?;
+                check_range(view, table, index.as_deref(), range, *position, &mut evaluation.range_check_bytes)?;
             }
         }
     }

@@ -171,3 +171,24 @@ fn an_empty_range_fails_only_once_its_table_is_replaced() {
     let verdict = database.execute(create_transaction(vec![check], []));
     assert_eq!(expect_rejection(verdict).reason, FailureReason::RangeChanged);
 }
+
+#[test]
+fn costly_range_checks_commit_or_fail_but_make_no_transaction_invalid() {
+    let mut database = TestDatabase::new();
+    let text = format!(r#"{{"a":1,"b":"{}"}}"#, "x".repeat(1_000_000));
+    (0..30).for_each(|key| _ = database.commit(write_rows([put_seat((0, key), &text)])));
+    let mut execute_checks = |range_check_count: usize| {
+        // Each search passes over these uncommitted rows.
+        for first_seat in (0..10_000).step_by(1000) {
+            database.submit(write_rows((first_seat..first_seat + 1000).map(|seat| put_seat((1, seat), "{}"))));
+        }
+        let (range, position) = (KeyRange::prefix(1), database.sequencer.get_last_position());
+        let mut checks =
+            vec![Check::RangeUnchanged { table: "seats".into(), index: None, range, position }; range_check_count];
+        let condition = Condition::Field { path: "a".into(), comparison: Comparison::Equal, operand: "1".into() };
+        checks.extend((0..30).map(|key| check_seat((0, key), condition.clone())));
+        database.execute(create_transaction(checks, [])).outcome
+    };
+    assert_eq!(execute_checks(200), Outcome::Committed);
+    assert!(matches!(execute_checks(1000), Outcome::Rejected(check) if check.reason == FailureReason::RangeChanged));
+}
