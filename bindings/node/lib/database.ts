@@ -15,6 +15,7 @@ import {
 import { SequentialReader } from "./reader.js";
 import { ReadWriteTransaction, TransactionBuilder } from "./transaction.js";
 import type * as types from "./types.js";
+import { isPlainObject } from "./value.js";
 import * as wire from "./wire.js";
 
 /** A client with any number of requests in flight. An idle client does not keep the process alive. */
@@ -258,9 +259,9 @@ export class Database {
 
   /** Declares a type for each path, as in `{ cents: "integer", note: "string?" }`, and checks the existing rows. */
   async setSchema(table: string, fields: Record<string, string>): Promise<void> {
-    // A `Map` has no such entries, and would remove the schema.
-    if (Object.prototype.toString.call(fields) !== "[object Object]")
-      throw new TypeError("fields must be a plain object");
+    // `Object.entries` omits what a `Map` or a class holds, and no fields would remove the schema.
+    if (!isPlainObject(fields) || Reflect.ownKeys(fields).length !== Object.keys(fields).length)
+      throw new InvalidInputError(`fields must be a plain object, not ${wire.describeArgument(fields)}`);
     await executeCall(this.#native, { set_schema: { table, fields: Object.entries(fields) } });
   }
 

@@ -135,7 +135,13 @@ export function isPlainObject(value: unknown): value is Record<string, unknown> 
   if (typeof value !== "object" || value === null) return false;
   const prototype = Object.getPrototypeOf(value);
   if (prototype === Object.prototype || prototype === null) return true;
-  return Object.getPrototypeOf(prototype) === null && Object.keys(prototype).length === 0;
+  // The prototype of a class with `extends null` has no parent either, but has getters that are not enumerable.
+  const isBuiltIn = (name: string) => Object.hasOwn(Object.prototype, name);
+  return (
+    Object.getPrototypeOf(prototype) === null &&
+    Object.keys(prototype).length === 0 &&
+    Object.getOwnPropertyNames(prototype).every(isBuiltIn)
+  );
 }
 
 export function getTypeName(value: unknown): string {

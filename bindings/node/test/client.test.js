@@ -309,6 +309,30 @@ test("the retention is read as it was set", async (context) => {
   assert.equal((await database.getRetention()).history_ms, 60_000);
 });
 
+test("a schema whose fields would be ignored is refused, and the earlier one stays", async (context) => {
+  const { database } = await startDatabase(context);
+  await database.setSchema("rows", { cents: "integer" });
+  class Schema {
+    get cents() {
+      return "integer";
+    }
+  }
+  const hiddenField = { cents: { value: "integer" } };
+  const schemas = [
+    new Schema(),
+    Object.create({ cents: "integer" }),
+    Object.create(Object.create(null, hiddenField)),
+    Object.defineProperties({}, hiddenField),
+    new Map([["cents", "integer"]]),
+    [],
+    undefined,
+  ];
+  for (const schema of schemas) {
+    await assert.rejects(database.setSchema("rows", schema), { name: "InvalidInputError", message: /plain object/ });
+  }
+  assert.deepEqual((await database.listTables())[0]?.declaredFields, { cents: "integer" });
+});
+
 test("a schema, included fields and a subscription are listed", async (context) => {
   const { database } = await startDatabase(context);
   await database.setSchema("rows", { cents: "integer" });
