@@ -16,6 +16,7 @@ use super::cell::{
 use super::csv_args::CsvArgs;
 use super::header::{Header, MAX_HEADER_BYTES};
 use super::inference::{TypeInference, infer_quoting};
+use super::key_inference::KeyInference;
 use super::notation::{is_json_scalar, unescape_text};
 use super::records::{Record, RecordReader};
 use super::row::{RowConsumer, SourceRow};
@@ -126,6 +127,8 @@ impl Layout {
         if inferences.is_empty() {
             return Ok(notices);
         }
+        let untyped_key_indexes = self.key_indexes.iter().filter(|index| self.types[**index].is_none());
+        let mut key_inferences = Vec::from_iter(untyped_key_indexes.map(|index| (*index, KeyInference::default())));
         let mut quoting = Quoting::default();
         self.read_records(open_text()?, |record| {
             let has_unquoted_cell =
@@ -134,6 +137,9 @@ impl Layout {
                 quoting = record.iter_cells().map(|cell| infer_quoting(cell, &self.rules)).fold(quoting, Quoting::max);
             }
             for (index, inference) in &mut inferences {
+                inference.observe_cell(record.get_cell(*index), record.line_number, has_unquoted_cell, &self.rules);
+            }
+            for (index, inference) in &mut key_inferences {
                 inference.observe_cell(record.get_cell(*index), record.line_number, has_unquoted_cell, &self.rules);
             }
             Ok(())
@@ -149,6 +155,9 @@ impl Layout {
                 self.types[index] = Some(cell_type);
                 notices.extend(inference.describe_choice(name, cell_type, &self.rules));
             }
+        }
+        for (index, inference) in key_inferences {
+            notices.extend(inference.check_column(&self.header.names[index], &self.rules)?);
         }
         Ok(notices)
     }
@@ -238,10 +247,15 @@ impl Layout {
 
     /// A spreadsheet's summary row is a valid record, so only the user can tell it from data.
     fn is_skipped_total(&self, record: &Record) -> anyhow::Result<bool> {
-        let label = record.get_cell(0).text.trim().trim_end_matches(':');
-        if !TOTAL_LABELS.iter().any(|known| known.eq_ignore_ascii_case(label)) {
+        // The label is the first cell that has text, or stands in place of the key.
+        let first_cell = record.iter_cells().find(|cell| !cell.text.trim().is_empty());
+        let key_index = self.key_indexes.first().filter(|index| **index < record.count_cells());
+        let cells = first_cell.into_iter().chain(key_index.map(|index| record.get_cell(*index)));
+        let mut labels = cells.map(|cell| cell.text.trim().trim_end_matches(':'));
+        let Some(label) = labels.find(|label| TOTAL_LABELS.iter().any(|known| known.eq_ignore_ascii_case(label)))
+        else {
             return Ok(false);
-        }
+        };
         let choice = self
             .rules
             .total_rows

@@ -37,7 +37,7 @@ pub struct CsvArgs {
     /// What to do with an apostrophe before a formula, as in '=1+1 [default: stop].
     #[arg(long, value_enum)]
     apostrophes: Option<Apostrophes>,
-    /// What to do with a record whose first cell is "Total" or the like [default: stop].
+    /// What to do with a record whose first text or key is "Total" or the like [default: stop].
     #[arg(long, value_enum)]
     total_rows: Option<TotalRows>,
 }

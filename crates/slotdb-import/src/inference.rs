@@ -15,9 +15,9 @@ const MISSING_VALUE_MARKERS: [&str; 11] =
     ["NA", "N/A", "#N/A", "NaN", "NULL", "None", "-", "inf", "-inf", "Infinity", "-Infinity"];
 
 /// The first cell of some kind in a column.
-struct Sample {
-    line_number: u64,
-    quoted_text: String,
+pub struct Sample {
+    pub line_number: u64,
+    pub quoted_text: String,
 }
 
 #[derive(Default)]
@@ -151,7 +151,7 @@ impl TypeInference {
 }
 
 impl Sample {
-    fn describe(&self, name: &str) -> String {
+    pub fn describe(&self, name: &str) -> String {
         format!("line {}: column {name:?}: {}", self.line_number, self.quoted_text)
     }
 }
@@ -188,7 +188,7 @@ fn may_be_number(text: &str, is_dump: bool) -> bool {
 }
 
 /// Includes a spreadsheet's errors, such as `#DIV/0!` and `#NAME?`.
-fn is_missing_value_marker(text: &str) -> bool {
+pub fn is_missing_value_marker(text: &str) -> bool {
     MISSING_VALUE_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(text))
         || (text.starts_with('#') && text.ends_with(['!', '?']))
 }

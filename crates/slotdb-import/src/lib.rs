@@ -1,7 +1,7 @@
 //! Turns a JSON Lines or CSV file into rows.
 //!
 //! `source` opens the file, and `decode` gives its text. `jsonl` reads that, or `csv` with `header`, `records`,
-//! `inference` and `cell`. [`notation`] keeps the types of exported cells.
+//! `inference`, `key_inference` and `cell`. [`notation`] keeps the types of exported cells.
 
 mod cell;
 mod csv;
@@ -11,6 +11,7 @@ mod format;
 mod header;
 mod inference;
 mod jsonl;
+mod key_inference;
 mod mysql;
 pub mod notation;
 mod number;

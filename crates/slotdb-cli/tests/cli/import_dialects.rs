@@ -91,6 +91,36 @@ fn ambiguous_cell_names_its_line_and_the_option_that_gives_the_right_value() {
 }
 
 #[test]
+fn key_column_of_integers_gets_no_string_key_silently() {
+    let fixture = Fixture::start(&["t"]);
+    let (formatted, summary) = ("may be a formatted integer or a string", "may be a summary row");
+    let integers = json!([999, 1001]);
+    for (input, expected_message, options, expected_keys) in [
+        ("id,n\n999,a\n\"1,001\",b\n", formatted, "--type id=integer --decimal-separator .", &integers),
+        ("id,n\n999,1\n\"1,001\",2\n", formatted, "--type id=integer --decimal-separator .", &integers),
+        ("id;n\n999;a\n1.001;b\n", formatted, "--type id=integer --decimal-separator ,", &integers),
+        ("id;n\n999;a\n1\u{a0}001;b\n", formatted, "--type id=integer", &integers),
+        ("id;n\n1'001;a\n1'002;b\n", formatted, "--type id=string", &json!(["1'001", "1'002"])),
+        ("n,id\na,999\nb,1001\n,Total\n", summary, "--total-rows skip", &integers),
+        ("n,id\na,999\nb,1001\nall,Total\n", summary, "--total-rows skip", &integers),
+        ("m,n,id\nx,a,999\nx,b,1001\n,Total,2\n", summary, "--total-rows skip", &integers),
+        ("id,n\n999,a\n1001,b\nSumme,c\n", summary, "--total-rows keep", &json!(["Summe", 999, 1001])),
+        ("id,n\n999,a\n#N/A,b\n", "may stand for a missing key", "--type id=string", &json!(["#N/A", "999"])),
+    ] {
+        let output = fixture.run_with_input("import t - --key id --format csv", input.as_bytes());
+        output.expect_exit_code(1).expect_error(expected_message);
+        let values = fixture.import_values(&format!("--format csv {options}"), input.as_bytes());
+        let keys = Value::from_iter(values.as_array().unwrap().iter().map(|value| value["id"].clone()));
+        assert_eq!(keys, *expected_keys, "{input:?}");
+    }
+    let output = fixture.run_with_input("import t - --key id --format csv", b"id,n\n007,a\n42,b\n").expect_exit_code(0);
+    assert!(
+        output.stderr.contains(r#"both integers, as "42" on line 3, and strings, as "007" on line 2"#),
+        "{output:?}"
+    );
+}
+
+#[test]
 fn file_that_quotes_every_cell_gets_notices_of_the_types_that_it_cannot_show() {
     let fixture = Fixture::start(&["t"]);
     let output = fixture.run_with_input("import t - --key id --format csv", b"\"id\",\"n\"\n\"1\",\"\"\n");
