@@ -94,11 +94,6 @@ impl From<DataFusionError> for SqlError {
                 ErrorKind::OutOfMemory.with_message(format!("the running queries exceed --memory-limit-mib. {message}"))
             }
             DataFusionError::Plan(_) | DataFusionError::SchemaError(..) => ErrorKind::Planning.with_message(message),
-            DataFusionError::NotImplemented(cause) if cause.contains("does not support logical expression") => {
-                ErrorKind::Unsupported.with_message(
-                    "this subquery cannot be turned into a join; compare a bare column of it with =, or write the join",
-                )
-            }
             DataFusionError::NotImplemented(cause) => ErrorKind::Unsupported.with_message(cause),
             _ => ErrorKind::Data.with_message(message),
         }

@@ -1,5 +1,6 @@
 """The signatures that slotdb-sql lists, edge values of their types, and the comparison with PostgreSQL."""
 
+import json
 import os
 import re
 import subprocess
@@ -9,7 +10,7 @@ import psycopg
 
 from harness.servers import SLOTDB_SQL
 
-# A longer search: SQL_TEST_SEED=7 SQL_TEST_SCALE=20 pytest tests/test_functions.py tests/test_random_queries.py
+# A longer search: SQL_TEST_SEED=7 SQL_TEST_SCALE=20 pytest tests/test_functions.py tests/test_random_*.py
 SEED = int(os.environ.get("SQL_TEST_SEED", "1"))
 SCALE = int(os.environ.get("SQL_TEST_SCALE", "1"))
 
@@ -139,6 +140,18 @@ def load_signatures():
 SIGNATURES = load_signatures()
 
 
+def load_table(cluster, postgres, table, columns, rows):
+    """Gives both databases `rows`, whose key is `id`. `columns` are PostgreSQL's column definitions."""
+    cluster.run_command("create-table", table)
+    lines = "".join(json.dumps(row) + "\n" for row in rows)
+    cluster.run_command("import", table, "-", "--format=jsonl", "--key=id", input_text=lines)
+    postgres.execute(f"CREATE TABLE {table} ({columns})")
+    postgres.execute(
+        f"INSERT INTO {table} SELECT * FROM json_populate_recordset(NULL::{table}, %s)", [json.dumps(rows)]
+    )
+    postgres.execute(f"ANALYZE {table}")
+
+
 def fetch_result(connection, query, binary):
     """The types and the rows, or the error. Python's own types would hide differences between intervals."""
     cursor = connection.cursor(binary=binary)
@@ -158,17 +171,22 @@ class DifferenceError(AssertionError):
     pass
 
 
-def compare_query(connection, postgres, query, binary=False, may_skip_errors=False):
+def compare_query(connection, postgres, query, binary=False, may_skip_errors=False, may_fail=True):
     """Returns the rows, which must be PostgreSQL's, or None if slotdb-sql reports an error.
 
     SQL does not define the order of evaluation, so in a whole statement only PostgreSQL may reach an invalid value.
+    Unless `may_fail`, slotdb-sql's error must be a refusal wherever PostgreSQL has a result.
     """
     own_query = re.sub("«.*?»", "", query)
     actual = fetch_result(connection, own_query, binary)
-    if isinstance(actual, Exception):
-        assert "panic" not in str(actual), own_query
+    has_failed = isinstance(actual, Exception)
+    if has_failed and re.search("panic|Internal error", str(actual)):
+        raise DifferenceError(f"{own_query}\nslotdb-sql: {actual}")
+    if has_failed and (may_fail or isinstance(actual, psycopg.NotSupportedError)):
         return None
     expected = fetch_result(postgres, re.sub("[«»]", "", query), binary)
+    if has_failed and isinstance(expected, Exception):
+        return None
     if may_skip_errors and isinstance(expected, psycopg.DataError | psycopg.NotSupportedError):
         return None
     if actual != expected:
@@ -176,12 +194,12 @@ def compare_query(connection, postgres, query, binary=False, may_skip_errors=Fal
     return actual[1]
 
 
-def count_equal_results(connection, postgres, queries):
+def count_equal_results(connection, postgres, queries, may_fail=True):
     """Counts the results that have rows. Fails with the shortest queries whose results differ."""
     count, differences = 0, []
     for query in queries:
         try:
-            count += bool(compare_query(connection, postgres, query, may_skip_errors=True))
+            count += bool(compare_query(connection, postgres, query, may_skip_errors=True, may_fail=may_fail))
         except DifferenceError as error:
             differences.append((len(query), str(error)))
     assert not differences, "\n".join(text for _, text in sorted(differences)[:4])

@@ -1,12 +1,12 @@
 """A statement gives PostgreSQL's result on the same rows, or an error."""
 
 import itertools
-import json
 from datetime import date, datetime, timedelta
 from decimal import Decimal
 
 import psycopg
 import pytest
+from allowlist import load_table
 from psycopg import errors
 
 TIMES = ["2027-01-31T23:30:00Z", "2026-12-31T00:00:00Z", "2024-02-29T12:00:00.5Z", None]
@@ -18,11 +18,7 @@ ROWS = [
 
 @pytest.fixture(scope="module", autouse=True)
 def load_sales(cluster, postgres):
-    cluster.run_command("create-table", "sales")
-    lines = "".join(json.dumps(row) + "\n" for row in ROWS)
-    cluster.run_command("import", "sales", "-", "--format=jsonl", "--key=id", input_text=lines)
-    postgres.execute("CREATE TABLE sales (id bigint, n bigint, price numeric(28, 2), day text, name text)")
-    postgres.execute("INSERT INTO sales SELECT * FROM jsonb_populate_recordset(NULL::sales, %s)", [json.dumps(ROWS)])
+    load_table(cluster, postgres, "sales", "id bigint, n bigint, price numeric(28, 2), day text, name text", ROWS)
 
 
 @pytest.mark.parametrize(
@@ -141,6 +137,10 @@ def test_a_parameter_keeps_its_type_and_scale(fetch_rows, connection, postgres):
         "SELECT id::text FROM sales ORDER BY id",
         "SELECT * FROM (SELECT id::text FROM sales) s ORDER BY id",
         "SELECT -id AS id FROM sales ORDER BY id",
+        "SELECT -id AS id FROM sales ORDER BY id + 0",
+        "SELECT sum(n) AS n FROM sales HAVING max(n) > 0",
+        "SELECT id FROM sales WHERE 3 NOT IN (SELECT n FROM sales)",
+        "SELECT * FROM (SELECT id, n FROM sales) z LEFT JOIN (SELECT 5 AS k, 2::bigint AS n) b USING (n) ORDER BY id",
         "SELECT id % 2 AS n, count(*) FROM sales GROUP BY n, id ORDER BY 1",
         "SELECT day::date, count(*) FROM sales GROUP BY day::date ORDER BY day",
         "SELECT name AS label, count(*) FROM sales GROUP BY label ORDER BY count DESC, label",
@@ -175,7 +175,6 @@ def test_a_query_has_the_same_rows(fetch_rows, postgres, query):
         "SELECT true IS DISTINCT FROM false AND false",
         "WITH one AS (SELECT 1) SELECT * FROM one TABLESAMPLE BERNOULLI (0)",
         "SELECT id FROM sales WHERE n NOT IN (SELECT n FROM sales) OR id = 1",
-        "SELECT id FROM sales WHERE 3 NOT IN (SELECT n FROM sales)",
         "SELECT id FROM sales WHERE (n IN (SELECT n FROM sales)) IS NULL",
         "SELECT id FROM sales a WHERE n NOT IN (SELECT n FROM sales b WHERE b.id > a.id)",
         "SELECT id FROM sales a WHERE EXISTS (SELECT count(*) FROM sales b WHERE b.n = a.id)",
@@ -184,12 +183,9 @@ def test_a_query_has_the_same_rows(fetch_rows, postgres, query):
         "SELECT r FROM sales a, LATERAL (SELECT rank() OVER (ORDER BY id) AS r FROM sales b WHERE b.n = a.n) x",
         "SELECT n FROM sales a FULL JOIN (SELECT 3 AS n) b USING (n)",
         "SELECT n FROM sales a NATURAL RIGHT JOIN (SELECT 3 AS n) b",
-        "SELECT * FROM sales z LEFT JOIN (SELECT 3 AS n) b USING (n)",
         "SELECT id FROM (SELECT id FROM sales ORDER BY id DESC) x LIMIT 3",
         "WITH x AS (SELECT id FROM sales ORDER BY id DESC) SELECT array_agg(id) FROM x",
-        "SELECT sum(n) AS n FROM sales HAVING max(n) > 0",
         "SELECT (SELECT sum(a.n) FROM sales) FROM sales a",
-        "SELECT -id AS id FROM sales ORDER BY id + 0",
         "SELECT (n, id) > (2, 2) FROM sales",
         "SELECT pg_catalog.round(7)",
         "SELECT 7 / 2.0 FROM pg_catalog.pg_namespace",

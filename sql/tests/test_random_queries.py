@@ -1,6 +1,5 @@
 """Random statements over the allowlist, with joins, groups and windows, give PostgreSQL's rows or an error."""
 
-import json
 import random
 
 import psycopg
@@ -15,6 +14,7 @@ from allowlist import (
     VALUES,
     count_equal_results,
     format_literal,
+    load_table,
 )
 
 from harness.servers import run_sql_server
@@ -41,14 +41,8 @@ def connection(cluster, postgres):
             for index in range(14)
         ]
         rows[0]["price"] = 0.5
-        cluster.run_command("create-table", table)
-        lines = "".join(json.dumps(row) + "\n" for row in rows)
-        cluster.run_command("import", table, "-", "--format=jsonl", "--key=id", input_text=lines)
         columns = "id bigint, n bigint, price numeric(28, 2), name text, paid boolean, at text"
-        postgres.execute(f"CREATE TABLE {table} ({columns})")
-        postgres.execute(
-            f"INSERT INTO {table} SELECT * FROM json_populate_recordset(NULL::{table}, %s)", [json.dumps(rows)]
-        )
+        load_table(cluster, postgres, table, columns, rows)
     with (
         run_sql_server(*cluster.flags) as connection_string,
         psycopg.connect(connection_string, autocommit=True) as connection,

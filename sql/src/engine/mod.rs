@@ -5,28 +5,33 @@
 
 mod binder;
 mod boundary;
+mod operators;
 mod optimizer;
 mod output;
+mod rewrite;
 mod statement;
 mod syntax;
 
 use std::num::NonZeroU32;
 use std::sync::{Arc, OnceLock};
 
-use binder::Binder;
+use binder::{Binder, Tables};
 use chrono::NaiveDateTime;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
-use datafusion::catalog::{CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList};
+use datafusion::catalog::{CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList, SchemaProvider};
 use datafusion::common::ScalarValue;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::object_store::ObjectStoreUrl;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
-use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::logical_expr::{Analyze, Explain, LogicalPlan};
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
 use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::{self, Query};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::pg_catalog::setup_pg_catalog;
 use futures::stream::BoxStream;
@@ -35,7 +40,7 @@ use output::convert_batch;
 pub use output::convert_schema;
 pub use statement::{MAX_STATEMENT_BYTES, ParsedStatement, parse_statements};
 
-use crate::error::{Result, SqlError};
+use crate::error::{ErrorKind, Result, SqlError};
 use crate::functions::SqlType;
 use crate::table::{Snapshot, SnapshotSchema, TableOptions};
 
@@ -74,11 +79,9 @@ impl Engine {
         options.execution.time_zone = Some("UTC".to_owned());
         // The reservation serves only a sort that spills.
         options.execution.sort_spill_reservation_bytes = 0;
-        options.execution.skip_physical_aggregate_schema_check = true;
         options.sql_parser.map_string_types_to_utf8view = false;
         let builder = SessionStateBuilder::new().with_config(config).with_runtime_env(runtime).with_default_features();
-        let mut base_state = builder.with_physical_optimizer_rules(optimizer::list_physical_rules()).build();
-        base_state.register_udf(binder::create_call_function())?;
+        let base_state = builder.with_physical_optimizer_rules(optimizer::list_physical_rules()).build();
         Ok(Self { base_state, table_options: args.tables, catalog_state: OnceLock::new() })
     }
 
@@ -96,24 +99,35 @@ impl Engine {
     ) -> Result<QueryPlan> {
         statement.check_read_only()?;
         let names = statement.unqualified_names.clone();
-        let schema = SnapshotSchema::new(snapshot, self.table_options, names, !statement.uses_catalog);
+        let schema = Arc::new(SnapshotSchema::new(snapshot, self.table_options, names, !statement.uses_catalog));
         let mut state = if statement.uses_catalog {
             self.load_catalog_state()?
         } else {
-            self.create_state().with_optimizer_rules(optimizer::list_logical_rules()).build()
+            let builder = self.create_state().with_analyzer_rules(optimizer::list_analyzer_rules());
+            builder.with_optimizer_rules(optimizer::list_logical_rules()).build()
         };
         let catalog = state.catalog_list().catalog(CATALOG_NAME).expect("`create_state` registers it");
-        catalog.register_schema(SCHEMA_NAME, Arc::new(schema))?;
+        catalog.register_schema(SCHEMA_NAME, schema.clone())?;
         // JSON names differ by case, so folding `eventId` could select the field `eventid`.
         state.config_mut().options_mut().sql_parser.enable_ident_normalization = statement.uses_catalog;
         state.mark_start_execution();
-        let plan = state.statement_to_plan(Statement::Statement(Box::new(statement.syntax.clone()))).await?;
+        let mut syntax = statement.syntax.clone();
+        let mut tables = Tables::new();
+        let query = if statement.uses_catalog { None } else { take_query(&mut syntax)? };
+        if let Some(query) = &query {
+            for name in
+                state.resolve_table_references(&Statement::Statement(ast::Statement::Query(query.clone()).into()))?
+            {
+                tables.extend(schema.table(name.table()).await?.map(|table| (name.table().to_owned(), table)));
+            }
+        }
+        let plan = state.statement_to_plan(Statement::Statement(Box::new(syntax))).await?;
         SQLOptions::new()
             .with_allow_ddl(false)
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
-        Ok(QueryPlan { state, plan, start_time, uses_catalog: statement.uses_catalog })
+        Ok(QueryPlan { state, plan, query, tables, start_time })
     }
 
     fn create_state(&self) -> SessionStateBuilder {
@@ -132,11 +146,26 @@ impl Engine {
     }
 }
 
+/// Returns the query of `statement`, and leaves a trivial one for DataFusion, which plans only what surrounds it.
+fn take_query(statement: &mut ast::Statement) -> Result<Option<Box<Query>>> {
+    match statement {
+        ast::Statement::Explain { statement, .. } => take_query(statement),
+        ast::Statement::Query(query) => {
+            let trivial_query = Parser::new(&PostgreSqlDialect {}).try_with_sql("SELECT 1")?.parse_query()?;
+            Ok(Some(std::mem::replace(query, trivial_query)))
+        }
+        _ => Ok(None),
+    }
+}
+
 pub struct QueryPlan {
     state: SessionState,
+    /// DataFusion's plan of the statement without `query`.
     plan: LogicalPlan,
+    /// `None` for DESCRIBE, and for a statement on the catalog.
+    query: Option<Box<Query>>,
+    tables: Tables,
     start_time: NaiveDateTime,
-    uses_catalog: bool,
 }
 
 pub struct QueryOutput {
@@ -148,10 +177,14 @@ pub struct QueryOutput {
 impl QueryPlan {
     /// The type of each parameter, if its context implies one.
     pub fn list_parameter_types(&self) -> Result<Vec<Option<DataType>>> {
-        if !self.uses_catalog {
+        if let Some(query) = &self.query {
             let binder = self.create_binder(None);
             // A parameter that the client declares can make the statement valid, so binding its values reports errors.
-            let _ = binder.bind_statement(self.plan.clone());
+            if let Err(error) = binder.bind_statement(query)
+                && error.kind == ErrorKind::UndefinedColumn
+            {
+                return Err(error);
+            }
             return Ok(binder.into_parameter_types().into_iter().map(|found| found.map(SqlType::to_arrow)).collect());
         }
         let types = self.plan.get_parameter_types()?;
@@ -160,16 +193,23 @@ impl QueryPlan {
         Ok(numbers.map(|number| types.get(&format!("${number}")).cloned().flatten()).collect())
     }
 
-    fn create_binder<'a>(&self, parameters: Option<&'a [ScalarValue]>) -> Binder<'a> {
-        Binder::new(parameters, self.start_time, self.state.runtime_env().memory_pool.clone())
+    fn create_binder<'a>(&'a self, parameters: Option<&'a [ScalarValue]>) -> Binder<'a> {
+        Binder::new(&self.state, &self.tables, parameters, self.start_time)
     }
 
     /// A parameter of the type `Utf8` gets its type from its context, as a string literal does.
     fn bind_parameters(&self, parameters: &[ScalarValue]) -> Result<LogicalPlan> {
-        if self.uses_catalog {
+        let Some(query) = &self.query else {
             return Ok(self.plan.clone().replace_params_with_values(&parameters.to_vec().into())?);
-        }
-        self.create_binder(Some(parameters)).bind_statement(self.plan.clone())
+        };
+        let plan = self.create_binder(Some(parameters)).bind_statement(query)?;
+        Ok(match self.plan.clone() {
+            LogicalPlan::Explain(explain) => {
+                LogicalPlan::Explain(Explain { plan: plan.into(), stringified_plans: Vec::new(), ..explain })
+            }
+            LogicalPlan::Analyze(analyze) => LogicalPlan::Analyze(Analyze { input: plan.into(), ..analyze }),
+            _ => plan,
+        })
     }
 
     pub fn get_output_schema(&self, parameters: &[ScalarValue]) -> Result<SchemaRef> {

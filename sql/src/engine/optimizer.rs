@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::Transformed;
-use datafusion::error::Result;
-use datafusion::logical_expr::{Expr, LogicalPlan};
-use datafusion::optimizer::push_down_filter::PushDownFilter;
-use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
+use datafusion::optimizer::eliminate_limit::EliminateLimit;
+use datafusion::optimizer::push_down_limit::PushDownLimit;
+use datafusion::optimizer::{AnalyzerRule, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
 use datafusion::physical_optimizer::ensure_requirements::EnsureRequirements;
@@ -16,22 +15,15 @@ use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
 
 use super::boundary::{CountWindowInputs, InsertBoundaries};
 
-/// Only what runs a subquery or a join, or limits a scan. The simplifier, for one, loses NULLs.
-const LOGICAL_RULES: [&str; 9] = [
-    "replace_distinct_aggregate",
-    "decorrelate_predicate_subquery",
-    "scalar_subquery_to_join",
-    "extract_equijoin_predicate",
-    "eliminate_cross_join",
-    "eliminate_limit",
-    "push_down_limit",
-    "push_down_filter",
-    "optimize_projections",
-];
+/// The binder has given all operands one type, so this only types the bounds of window frames.
+pub fn list_analyzer_rules() -> Vec<Arc<dyn AnalyzerRule + Send + Sync>> {
+    vec![Arc::new(TypeCoercion::new())]
+}
 
+/// Only the rules for LIMIT, which look at no column. [`super::rewrite`] does the work of the others, which confuse
+/// columns of one name, take keys for unique that are not, or lose NULLs.
 pub fn list_logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    let rules = Optimizer::new().rules.into_iter().filter(|rule| LOGICAL_RULES.contains(&rule.name()));
-    rules.map(|rule| if rule.name() == FilterPushdown.name() { Arc::new(FilterPushdown) } else { rule }).collect()
+    vec![Arc::new(EliminateLimit::new()), Arc::new(PushDownLimit::new())]
 }
 
 /// Only what makes a plan runnable and parallel. The pushdown of filters, for one, confuses `a.id` with `b.id`.
@@ -46,33 +38,4 @@ pub fn list_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>
         Arc::new(CountWindowInputs),
         Arc::new(SanityCheckPlan::new()),
     ]
-}
-
-/// Leaves a filter above an aggregate that makes a row even of an empty input.
-#[derive(Debug)]
-struct FilterPushdown;
-
-impl OptimizerRule for FilterPushdown {
-    fn name(&self) -> &str {
-        "push_down_filter"
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        PushDownFilter::new().apply_order()
-    }
-
-    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        let mut input = &plan;
-        while let LogicalPlan::Filter(filter) = input {
-            input = &filter.input;
-        }
-        match input {
-            LogicalPlan::Aggregate(aggregate)
-                if matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_), ..]) =>
-            {
-                Ok(Transformed::no(plan))
-            }
-            _ => PushDownFilter::new().rewrite(plan, config),
-        }
-    }
 }

@@ -17,7 +17,7 @@ use crate::error::{ErrorKind, Result, SqlError};
 pub const MAX_STATEMENT_BYTES: usize = 256 << 10;
 /// Planning cannot be cancelled, and its time grows faster than these.
 const MAX_EXPRESSION_DEPTH: usize = 256;
-const MAX_TABLE_COUNT: usize = 256;
+pub(super) const MAX_TABLE_COUNT: usize = 256;
 
 static CATALOG_PARSER: LazyLock<PostgresCompatibilityParser> = LazyLock::new(PostgresCompatibilityParser::new);
 

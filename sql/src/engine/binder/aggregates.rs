@@ -2,17 +2,21 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::error::DataFusionError;
+use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
-use datafusion::logical_expr::function::AccumulatorArgs;
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::utils::AggregateOrderSensitivity;
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, WindowFunctionDefinition, cast,
+    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, WindowFunctionDefinition, cast, lit,
 };
 use datafusion::scalar::ScalarValue;
 
+use super::expressions::create_case;
 use super::{Binder, Scope};
-use crate::error::Result;
+use crate::engine::operators::remove_duplicates;
+use crate::error::{ErrorKind, Result};
 use crate::functions::{AGGREGATES, NumericType, Operation, SqlType, WINDOW_VALUE_CHECKS, refuse};
 use crate::table::SUMMABLE_PRECISION;
 
@@ -28,17 +32,43 @@ impl Binder<'_> {
         if parameters.distinct {
             self.check_key(parameters.args[0].clone(), scope)?;
         }
-        parameters.filter = self.bind_filter(parameters.filter.take(), scope)?;
         self.bind_sort_keys(&mut parameters.order_by, scope)?;
-        // PostgreSQL removes duplicates by sorting.
-        if parameters.distinct && parameters.order_by.is_empty() && call.func.name() == "string_agg" {
+        if parameters.distinct && parameters.order_by.iter().any(|key| key.expr != parameters.args[0]) {
+            return Err(
+                ErrorKind::Planning.with_message("an aggregate with DISTINCT can be ordered only by its argument")
+            );
+        }
+        if call.func.name() != "string_agg" {
+            parameters.order_by.clear();
+        } else if parameters.distinct && parameters.order_by.is_empty() {
+            // PostgreSQL removes duplicates by sorting.
             parameters.order_by.push(self.copy_operand(&parameters.args[0])?.sort(true, false));
         }
+        if !parameters.order_by.is_empty() {
+            call.func = Arc::new(UnorderedAggregate(call.func).into());
+        }
+        let operands =
+            parameters.args.iter_mut().take(1).chain(parameters.order_by.iter_mut().map(|key| &mut key.expr));
+        self.apply_filter(parameters.filter.take(), operands, scope)?;
         Ok(Expr::AggregateFunction(call))
     }
 
-    fn bind_filter(&self, filter: Option<Box<Expr>>, scope: &Scope<'_>) -> Result<Option<Box<Expr>>> {
-        filter.map(|filter| self.bind_condition(*filter, scope).map(Box::new)).transpose()
+    /// Every aggregate ignores NULL, and CASE does not evaluate `operands` for the rows that `filter` excludes.
+    /// DataFusion's own FILTER would.
+    fn apply_filter<'o>(
+        &self,
+        filter: Option<Box<Expr>>,
+        operands: impl Iterator<Item = &'o mut Expr>,
+        scope: &Scope<'_>,
+    ) -> Result<()> {
+        let Some(filter) = filter else { return Ok(()) };
+        let condition = self.bind_condition(*filter, scope)?;
+        for (index, operand) in operands.enumerate() {
+            let condition = if index == 0 { condition.clone() } else { self.copy_operand(&condition)? };
+            let null = lit(ScalarValue::try_from(scope.get_arrow_type(operand)?)?);
+            *operand = create_case(vec![condition], vec![std::mem::take(operand), null]);
+        }
+        Ok(())
     }
 
     fn bind_aggregated(&self, name: &str, arguments: Vec<Expr>, scope: &Scope<'_>) -> Result<Vec<Expr>> {
@@ -83,7 +113,7 @@ impl Binder<'_> {
         })
     }
 
-    pub(super) fn bind_window_function(&self, mut call: WindowFunction, scope: &Scope<'_>) -> Result<Expr> {
+    pub(super) fn bind_window_function(&self, mut call: WindowFunction, scope: &Scope<'_>) -> Result<WindowFunction> {
         let (name, parameters) = (call.fun.name(), &mut call.params);
         let arguments = std::mem::take(&mut parameters.args);
         parameters.args = match (name, arguments.len()) {
@@ -101,12 +131,26 @@ impl Binder<'_> {
         for key in &mut parameters.partition_by {
             *key = self.check_key(self.bind(std::mem::take(key), scope)?, scope)?;
         }
-        parameters.filter = self.bind_filter(parameters.filter.take(), scope)?;
+        parameters.partition_by = remove_duplicates(std::mem::take(&mut parameters.partition_by));
+        self.apply_filter(parameters.filter.take(), parameters.args.iter_mut().take(1), scope)?;
         self.bind_sort_keys(&mut parameters.order_by, scope)?;
-        if let WindowFunctionDefinition::AggregateUDF(function) = &mut call.fun {
-            *function = Arc::new(UnorderedAggregate(function.clone()).into());
+        // DataFusion types the bounds of RANGE by the first key even if they have no offset, which fails for `bytea`.
+        if let Some(key) = parameters.order_by.first()
+            && scope.get_type(&key.expr)? == Some(SqlType::Bytea)
+        {
+            parameters.order_by.insert(0, lit(true).sort(true, false));
         }
-        Ok(Expr::WindowFunction(Box::new(call)))
+        parameters.window_frame.regularize_order_bys(&mut parameters.order_by)?;
+        if let WindowFunctionDefinition::AggregateUDF(function) = &mut call.fun {
+            let sliding_function = match function.name() {
+                // These cannot remove a row from a moving frame.
+                "bool_and" => min_udaf(),
+                "bool_or" => max_udaf(),
+                _ => function.clone(),
+            };
+            *function = Arc::new(UnorderedAggregate(sliding_function).into());
+        }
+        Ok(call)
     }
 
     /// The arguments are a value, and optionally an offset and a default.
@@ -127,7 +171,8 @@ impl Binder<'_> {
     }
 }
 
-/// Hides from DataFusion that a running `min` or `max` is sorted, because it then misplaces the leading NULLs.
+/// Hides what DataFusion knows about the order of an aggregate. It would misplace the leading NULLs of a running `min`
+/// or `max`, which it takes for sorted, and give one `string_agg` the order of another.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct UnorderedAggregate(Arc<AggregateUDF>);
 
@@ -146,6 +191,15 @@ impl AggregateUDFImpl for UnorderedAggregate {
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType, DataFusionError> {
         self.0.return_type(types)
+    }
+
+    fn state_fields(&self, arguments: StateFieldsArgs<'_>) -> Result<Vec<FieldRef>, DataFusionError> {
+        self.0.state_fields(arguments)
+    }
+
+    /// The accumulator sorts its own values.
+    fn order_sensitivity(&self) -> AggregateOrderSensitivity {
+        AggregateOrderSensitivity::Beneficial
     }
 
     fn default_value(&self, data_type: &DataType) -> Result<ScalarValue, DataFusionError> {

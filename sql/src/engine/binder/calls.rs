@@ -1,19 +1,16 @@
 //! Chooses the function of a call as PostgreSQL does, and evaluates the calls of constants.
 
-use std::sync::Arc;
-
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{ScalarValue, internal_err};
 use datafusion::error::DataFusionError;
 use datafusion::functions::core::expr_fn::{greatest, least};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
-    Volatility, lit,
+    ColumnarValue, Expr, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
 
 use super::expressions::create_case;
 use super::{Binder, Scope};
-use crate::engine::syntax::{CALL_FUNCTION, SUMMAND_FUNCTION};
+use crate::engine::syntax::CALL_FUNCTION;
 use crate::engine::{CATALOG_NAME, SCHEMA_NAME};
 use crate::error::Result;
 use crate::functions::{
@@ -48,7 +45,6 @@ impl Binder<'_> {
         let now = || lit(ScalarValue::TimestampMicrosecond(start_time, Some("UTC".into())));
         let is_text = |sql_type: &Option<SqlType>| matches!(sql_type, None | Some(SqlType::Text));
         match (name, &types[..]) {
-            (SUMMAND_FUNCTION, [_]) => Ok(arguments.remove(0)),
             ("now" | "current_timestamp", []) => Ok(now()),
             ("current_date", []) => self.cast(now(), SqlType::Date, scope),
             ("current_database", []) => Ok(create_text(CATALOG_NAME)),
@@ -198,7 +194,7 @@ impl Binder<'_> {
         let literals = arguments.iter().filter_map(Expr::as_literal).map(ScalarValue::to_array);
         let literals = arguments.iter().all(is_small_literal).then(|| literals.collect::<Result<Vec<_>, _>>());
         let is_padding = matches!(operation, Operation::Call(Function { name: "repeat" | "lpad" | "rpad", .. }, _));
-        let kernel = Kernel::new(operation, return_type, self.memory_pool.clone());
+        let kernel = Kernel::new(operation, return_type, self.state.runtime_env().memory_pool.clone());
         if let Some(literals) = literals.transpose()?.filter(|_| !is_padding)
             && let Some(value) = kernel.evaluate_constant(&literals)?.filter(|value| value.size() <= MAX_FOLDED_BYTES)
         {
@@ -234,9 +230,9 @@ fn infer_numeric_type(function: &Function, arguments: &[Expr], scope: &Scope<'_>
     })
 }
 
-/// The function that stands for every call until it is bound.
-pub fn create_call_function() -> Arc<ScalarUDF> {
-    Arc::new(UnboundCall(Signature::variadic_any(Volatility::Immutable)).into())
+/// A call whose function is not chosen yet. The first of `arguments` is its name.
+pub fn create_unbound_call(arguments: Vec<Expr>) -> Expr {
+    ScalarUDF::from(UnboundCall(Signature::variadic_any(Volatility::Immutable))).call(arguments)
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -253,11 +249,6 @@ impl ScalarUDFImpl for UnboundCall {
 
     fn return_type(&self, _types: &[DataType]) -> Result<DataType, DataFusionError> {
         internal_err!("the type of a call depends on its name")
-    }
-
-    fn return_field_from_args(&self, call: ReturnFieldArgs<'_>) -> Result<FieldRef, DataFusionError> {
-        let is_summand = call.scalar_arguments[0].and_then(|name| name.try_as_str()?) == Some(SUMMAND_FUNCTION);
-        Ok(Field::new(CALL_FUNCTION, if is_summand { DataType::Int64 } else { DataType::Null }, true).into())
     }
 
     fn invoke_with_args(&self, _call: ScalarFunctionArgs) -> Result<ColumnarValue, DataFusionError> {

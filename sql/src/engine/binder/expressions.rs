@@ -1,16 +1,13 @@
-//! Columns, literals, comparisons, CASE and subqueries.
+//! The types of columns, literals, comparisons and CASE.
 
-use std::sync::Arc;
-
-use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::expr::{Exists, InSubquery};
-use datafusion::logical_expr::{
-    Between, BinaryExpr, Case, Expr, LogicalPlan, Operator, Projection, Subquery, binary_expr, cast, lit,
-};
+use datafusion::logical_expr::{Between, BinaryExpr, Case, Expr, Operator, binary_expr, cast, lit};
 
+use super::references::create_subquery;
 use super::{Binder, Scope};
+use crate::engine::rewrite::rewrite_plan;
 use crate::error::{ErrorKind, Result};
 use crate::functions::{MAX_VALUE_BYTES, Operation, SqlType, refuse};
 
@@ -21,22 +18,15 @@ impl Binder<'_> {
     pub(super) fn bind(&self, expression: Expr, scope: &Scope<'_>) -> Result<Expr> {
         let bind_condition = |operand| Ok(Transformed::yes(self.bind_condition(operand, scope)?));
         Ok(match expression {
-            Expr::Alias(alias) => self.bind(*alias.expr, scope)?,
+            // See `mark_as_bound`.
+            Expr::Alias(alias) => *alias.expr,
             // Of DataFusion's ranks and of `string_agg`.
             Expr::Column(_) => match scope.get_arrow_type(&expression)? {
                 DataType::UInt64 => cast(expression, DataType::Int64),
                 DataType::LargeUtf8 => cast(expression, DataType::Utf8View),
                 _ => expression,
             },
-            Expr::OuterReferenceColumn(_, column) => {
-                let Some(field) = scope
-                    .outer
-                    .and_then(|outer| Some(outer.schema.field(outer.schema.maybe_index_of_column(&column)?)))
-                else {
-                    return refuse(format!("a subquery can use only the query directly around it, but uses {column}"));
-                };
-                Expr::OuterReferenceColumn(Arc::new(Field::clone(field).with_nullable(true)), column)
-            }
+            Expr::OuterReferenceColumn(..) => expression,
             Expr::Literal(ScalarValue::Int64(Some(integer)), _) => i32::try_from(integer).map_or(lit(integer), lit),
             Expr::Literal(ScalarValue::Utf8(_) | ScalarValue::Boolean(_) | ScalarValue::Null, _) => expression,
             Expr::Placeholder(placeholder) => self.bind_parameter(placeholder.id)?,
@@ -65,15 +55,19 @@ impl Binder<'_> {
             }
             Expr::Case(case) => self.bind_case(case, scope)?,
             Expr::ScalarFunction(call) => self.bind_call(call.args, scope)?,
-            Expr::AggregateFunction(call) => self.bind_aggregate(call, scope)?,
-            Expr::WindowFunction(call) => self.bind_window_function(*call, scope)?,
-            Expr::Exists(test) => Expr::Exists(Exists { subquery: self.bind_subquery(test.subquery, scope)?, ..test }),
-            Expr::ScalarSubquery(subquery) => {
-                let value = Expr::ScalarSubquery(self.bind_subquery(subquery, scope)?);
+            Expr::AggregateFunction(_) | Expr::WindowFunction(_) => {
+                let message = "an aggregate or a window function is not allowed in this clause, or inside this call";
+                return Err(ErrorKind::Planning.with_message(message));
+            }
+            Expr::ScalarSubquery(subquery) if subquery.outer_ref_columns.is_empty() => {
+                let plan = rewrite_plan(std::sync::Arc::unwrap_or_clone(subquery.subquery), &self.names)?;
+                let value = Expr::ScalarSubquery(create_subquery(plan));
                 // DataFusion overlooks that a subquery without rows is NULL. A kernel's result can always be.
                 self.call_kernel(Operation::Argument, vec![value.clone()], scope.get_arrow_type(&value)?)?
             }
-            Expr::InSubquery(test) => self.bind_membership(test, scope)?,
+            Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_) => {
+                return refuse("this subquery is not supported in VALUES, LIMIT or OFFSET");
+            }
             expression => return refuse(format!("{:.60} is not supported", expression.to_string())),
         })
     }
@@ -138,28 +132,11 @@ impl Binder<'_> {
         results.push(case.else_expr.map_or(Ok(lit(ScalarValue::Null)), |result| self.bind(*result, scope))?);
         Ok(create_case(conditions, self.unify(results, "CASE", scope)?))
     }
+}
 
-    fn bind_subquery(&self, subquery: Subquery, scope: &Scope<'_>) -> Result<Subquery> {
-        let plan = self.bind_plan(Arc::unwrap_or_clone(subquery.subquery), Some(scope))?;
-        Ok(Subquery { outer_ref_columns: plan.all_out_ref_exprs(), subquery: Arc::new(plan), ..subquery })
-    }
-
-    fn bind_membership(&self, test: InSubquery, scope: &Scope<'_>) -> Result<Expr> {
-        let mut subquery = self.bind_subquery(test.subquery, scope)?;
-        let plan = subquery.subquery.clone();
-        let ([column], inner_scope) = (&plan.schema().columns()[..], Scope { schema: plan.schema(), outer: None })
-        else {
-            return Err(ErrorKind::Planning.with_message("the subquery of IN must have one column"));
-        };
-        let operands = vec![(self.bind(*test.expr, scope)?, scope), (column.clone().into(), &inner_scope)];
-        let mut operands = self.unify_in_scopes(operands, "IN", true)?;
-        let (operand, member) = (self.check_key(operands.remove(0), scope)?, operands.remove(0));
-        if member.try_as_col().is_none() {
-            let projection = Projection::try_new(vec![member.alias("converted member")], plan.clone())?;
-            subquery.subquery = Arc::new(LogicalPlan::Projection(projection));
-        }
-        Ok(Expr::InSubquery(InSubquery::new(Box::new(operand), subquery, test.negated)))
-    }
+/// Lets a bound `value` be an operand of an expression that is not bound yet.
+pub fn mark_as_bound(value: Expr) -> Expr {
+    value.alias("bound")
 }
 
 pub fn get_parameter_index(name: &str) -> usize {

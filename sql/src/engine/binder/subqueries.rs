@@ -1,72 +1,234 @@
-//! Refuses the subqueries that DataFusion turns into a join with another result.
+//! Replaces the subqueries of an expression with columns of joins. One that needs no outer row and has one value stays.
 
-use datafusion::common::not_impl_err;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::error::Result;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema, ScalarValue};
+use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::expr::{Exists, InSubquery};
-use datafusion::logical_expr::utils::{split_binary, split_conjunction};
-use datafusion::logical_expr::{BinaryExpr, Expr, JoinType, LogicalPlan, Operator};
+use datafusion::logical_expr::utils::{conjunction, merge_schema, split_binary, split_conjunction_owned};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit,
+};
 
-pub fn check_subqueries(plan: &LogicalPlan) -> Result<()> {
-    let result = plan.apply_with_subqueries(|node| {
-        if node.contains_outer_reference() && !matches!(node, LogicalPlan::Filter(_)) {
-            return not_impl_err!("a subquery can use the columns of the outer query only in WHERE; use a join");
-        }
-        if let LogicalPlan::Filter(filter) = node
-            && split_conjunction(&filter.predicate).iter().any(|term| term.contains_outer() && !term.any_column_refs())
-        {
-            return not_impl_err!("a condition of a subquery uses only the outer query's columns; move it there");
-        }
-        // The join applies a condition on the outer row after these, and not before them.
-        let operation = match node {
-            LogicalPlan::Window(_) => Some("a window function"),
-            LogicalPlan::Limit(_) => Some("LIMIT or OFFSET"),
-            LogicalPlan::Union(_) | LogicalPlan::Distinct(_) => Some("UNION or DISTINCT"),
-            LogicalPlan::Join(join) if join.join_type != JoinType::Inner => Some("an outer join or a set operation"),
-            LogicalPlan::Filter(filter) if matches!(*filter.input, LogicalPlan::Aggregate(_)) => Some("HAVING"),
-            _ => None,
-        };
-        if let Some(operation) = operation
-            && node.inputs().into_iter().any(is_correlated)
-        {
-            return not_impl_err!("{operation} in a correlated subquery is not supported; use a join");
-        }
-        node.apply_expressions(|expression| {
-            for term in split_conjunction(expression) {
-                term.apply(|part| check_aggregates(part).map(|()| TreeNodeRecursion::Continue))?;
-                if !(matches!(node, LogicalPlan::Filter(_)) && is_anti_join(term)) {
-                    check_memberships(term)?;
+use super::correlation::{extract_correlation, extract_from_aggregate, find_inner_operand};
+use super::expressions::{create_case, mark_as_bound};
+use super::references::create_subquery;
+use super::{Binder, Scope};
+use crate::engine::operators::{create_join, create_projection, has_all_columns, list_columns, replace_columns};
+use crate::error::Result;
+use crate::functions::refuse;
+
+/// DataFusion's name for the column of a mark join, which tells whether a row has a match.
+const MARK_NAME: &str = "mark";
+
+impl Binder<'_> {
+    /// Binds the condition of WHERE, HAVING or ON, for which false and NULL are the same. Its subqueries are joined to
+    /// `inputs`. If there is only one input, it may lose rows that fail the condition.
+    pub(super) fn bind_predicate(&self, inputs: &mut [LogicalPlan], condition: Expr) -> Result<Expr> {
+        let mut terms = Vec::new();
+        for term in split_conjunction_owned(condition) {
+            match (term, &mut *inputs) {
+                (Expr::Exists(Exists { subquery, negated }), [input]) if !subquery.outer_ref_columns.is_empty() => {
+                    let join_type = if negated { JoinType::LeftAnti } else { JoinType::LeftSemi };
+                    *input = LogicalPlan::Join(self.join_subquery(
+                        input,
+                        Arc::unwrap_or_clone(subquery.subquery),
+                        None,
+                        join_type,
+                    )?);
+                }
+                (Expr::InSubquery(mut test), [input])
+                    if !test.negated || test.subquery.outer_ref_columns.is_empty() =>
+                {
+                    self.join_subqueries(std::slice::from_mut(input), [&mut *test.expr])?;
+                    let (null_aware, join_type) =
+                        (test.negated, if test.negated { JoinType::LeftAnti } else { JoinType::LeftSemi });
+                    *input = LogicalPlan::Join(Join { null_aware, ..self.join_members(input, test, join_type)? });
+                }
+                (term, _) => {
+                    check_memberships(&term)?;
+                    terms.push(self.replace_subqueries(inputs, term)?);
                 }
             }
-            Ok(TreeNodeRecursion::Continue)
-        })
-    });
-    result.map(drop)
-}
-
-fn is_correlated(plan: &LogicalPlan) -> bool {
-    // A lateral subquery refers to a table inside `plan`.
-    !matches!(plan, LogicalPlan::Subquery(_))
-        && (plan.contains_outer_reference() || plan.inputs().into_iter().any(is_correlated))
-}
-
-/// The join has no row for an empty input, of which an aggregate without GROUP BY makes one.
-fn check_aggregates(expression: &Expr) -> Result<()> {
-    if let Expr::Exists(Exists { subquery, .. }) | Expr::InSubquery(InSubquery { subquery, .. }) = expression
-        && subquery.subquery.exists(|node| {
-            Ok(matches!(node, LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty())
-                && is_correlated(node))
-        })?
-    {
-        return not_impl_err!("a correlated aggregate in EXISTS or IN is not supported; compare its value");
+        }
+        let schema = merge_schema(&Vec::from_iter(&*inputs));
+        self.bind_condition(conjunction(terms).unwrap_or(lit(true)), &Scope { schema: &schema })
     }
-    Ok(())
+
+    /// Prepares `values` for binding.
+    pub(super) fn join_subqueries<'v>(
+        &self,
+        inputs: &mut [LogicalPlan],
+        values: impl IntoIterator<Item = &'v mut Expr>,
+    ) -> Result<()> {
+        for value in values {
+            let joined_value = self.replace_subqueries(inputs, value.clone())?;
+            refuse_memberships(value)?;
+            *value = joined_value;
+        }
+        Ok(())
+    }
+
+    fn replace_subqueries(&self, inputs: &mut [LogicalPlan], expression: Expr) -> Result<Expr> {
+        let result = expression.transform_up(|part| {
+            Ok(Transformed::yes(match part {
+                Expr::Exists(Exists { subquery, negated }) if subquery.outer_ref_columns.is_empty() => {
+                    let plan = LogicalPlanBuilder::from(subquery.subquery).limit(0, Some(1))?.build()?;
+                    let plan = create_projection(plan, vec![lit(true).alias(self.names.create_column("exists").name)])?;
+                    let value = Expr::ScalarSubquery(create_subquery(plan));
+                    if negated { value.is_null() } else { value.is_not_null() }
+                }
+                Expr::Exists(Exists { subquery, negated }) => {
+                    let input = choose_input(inputs, &subquery, None)?;
+                    let join =
+                        self.join_subquery(input, Arc::unwrap_or_clone(subquery.subquery), None, JoinType::LeftMark)?;
+                    let mark = self.rename_mark(input, join)?;
+                    if negated { !mark } else { mark }
+                }
+                Expr::InSubquery(test) => {
+                    let input = choose_input(inputs, &test.subquery, Some(&test.expr))?;
+                    let join = self.join_members(input, test, JoinType::LeftMark)?;
+                    self.rename_mark(input, join)?
+                }
+                Expr::ScalarSubquery(subquery) if !subquery.outer_ref_columns.is_empty() => {
+                    mark_as_bound(self.join_aggregate(choose_input(inputs, &subquery, None)?, subquery)?)
+                }
+                part => part,
+            }))
+        });
+        Ok(result?.data)
+    }
+
+    /// Takes `input`, and joins it to `subquery` on the latter's conditions and on `term`.
+    fn join_subquery(
+        &self,
+        input: &mut LogicalPlan,
+        subquery: LogicalPlan,
+        term: Option<Expr>,
+        join_type: JoinType,
+    ) -> Result<Join> {
+        let (subquery, terms) = extract_correlation(allow_duplicates(subquery), &self.names)?;
+        let terms = terms.into_iter().chain(term).map(|term| resolve_outer_columns(term, input.schema()));
+        let terms = terms.collect::<Result<_>>()?;
+        create_join(std::mem::take(input), subquery, join_type, terms)
+    }
+
+    fn join_members(&self, input: &mut LogicalPlan, test: InSubquery, join_type: JoinType) -> Result<Join> {
+        let (subquery, member) = split_value(test.subquery);
+        let mut subquery = allow_duplicates(subquery);
+        let (scope, inner_scope) = (&Scope { schema: input.schema() }, &Scope { schema: subquery.schema() });
+        let operands = vec![(self.bind(*test.expr, scope)?, scope), (member, inner_scope)];
+        let mut operands = self.unify_in_scopes(operands, "IN", true)?;
+        let operand = self.check_key(operands.remove(0), scope)?;
+        let member = operands.remove(0);
+        // As columns, even constants are keys of the join. Only for a key does NOT IN take NULL into account.
+        let operand = Expr::from(self.names.append_columns(input, [operand])?.remove(0));
+        let member = Expr::from(self.names.append_columns(&mut subquery, [member])?.remove(0));
+        self.join_subquery(input, subquery, Some(operand.eq(member)), join_type)
+    }
+
+    /// Puts `join` into `output`, and returns its mark.
+    fn rename_mark(&self, output: &mut LogicalPlan, join: Join) -> Result<Expr> {
+        let (mut columns, mark) = (list_columns(&join.left), self.names.create_column(MARK_NAME));
+        columns.push(Expr::from(Column::new_unqualified(MARK_NAME)).alias(&mark.name));
+        *output = create_projection(LogicalPlan::Join(join), columns)?;
+        Ok(mark.into())
+    }
+
+    /// Joins `input` to the aggregate of `subquery`, and returns the subquery's value for each row of that join.
+    fn join_aggregate(&self, input: &mut LogicalPlan, subquery: Subquery) -> Result<Expr> {
+        let (mut plan, value) = split_value(subquery);
+        let null = lit(ScalarValue::try_from(Scope { schema: plan.schema() }.get_arrow_type(&value)?)?);
+        let mut conditions = Vec::new();
+        if let LogicalPlan::Filter(having) = plan {
+            conditions.push(having.predicate);
+            plan = Arc::unwrap_or_clone(having.input);
+        }
+        let message = "a correlated subquery for a value must be an aggregate, grouped at most by the columns that it \
+                       compares with =; use a join";
+        let LogicalPlan::Aggregate(mut aggregate) = plan else { return refuse(message) };
+        let own_keys = aggregate.group_expr.clone();
+        // An outer row without a match gets NULL for every aggregate. That is right for all of them but `count`.
+        let mut values_without_match = HashMap::new();
+        for call in &aggregate.aggr_expr {
+            if matches!(call.clone().unalias(), Expr::AggregateFunction(call) if call.func.name() == "count") {
+                let column = Column::new_unqualified(call.qualified_name().1);
+                let count = Expr::from(column.clone());
+                values_without_match
+                    .insert(column, create_case(vec![count.clone().is_null()], vec![lit(0_i64), count]));
+            }
+        }
+        if !own_keys.is_empty() {
+            // With GROUP BY, the subquery has no row then.
+            let column = self.names.create_column("count");
+            aggregate.aggr_expr.push(count(lit(1)).alias(&column.name));
+            conditions.insert(0, Expr::from(column).is_not_null());
+        }
+        let (plan, mut terms) = extract_from_aggregate(aggregate, &self.names)?;
+        let compared_keys = Vec::from_iter(terms.iter_mut().filter_map(|term| find_inner_operand(term).cloned()));
+        if !own_keys.iter().all(|key| compared_keys.contains(key)) {
+            return refuse(message);
+        }
+        let value = conditions
+            .into_iter()
+            .rfold(value, |value, condition| create_case(vec![condition], vec![value, null.clone()]));
+        let value = resolve_outer_columns(
+            replace_columns(value, |column| values_without_match.get(column).cloned())?,
+            input.schema(),
+        )?;
+        let terms = terms.into_iter().map(|term| resolve_outer_columns(term, input.schema())).collect::<Result<_>>()?;
+        *input = LogicalPlan::Join(create_join(std::mem::take(input), plan, JoinType::Left, terms)?);
+        Ok(value)
+    }
 }
 
-/// Whether `term` is the one form of NOT IN whose join takes NULL into account.
-fn is_anti_join(term: &Expr) -> bool {
-    matches!(term, Expr::InSubquery(InSubquery { expr, subquery, negated: true })
-        if expr.any_column_refs() && subquery.outer_ref_columns.is_empty())
+/// Returns the rows of a subquery that has one column, and the value of that column.
+fn split_value(subquery: Subquery) -> (LogicalPlan, Expr) {
+    let LogicalPlan::Projection(mut projection) = Arc::unwrap_or_clone(subquery.subquery) else {
+        unreachable!("`bind_value_query` returns a projection")
+    };
+    (Arc::unwrap_or_clone(projection.input), projection.expr.remove(0).unalias())
+}
+
+/// EXISTS and IN ignore duplicates, and without its DISTINCT a correlated `subquery` can have any condition.
+fn allow_duplicates(subquery: LogicalPlan) -> LogicalPlan {
+    match subquery {
+        LogicalPlan::Aggregate(distinct)
+            if distinct.aggr_expr.is_empty()
+                && matches!(distinct.group_expr[..], [Expr::Column(_), ..])
+                && !distinct.input.all_out_ref_exprs().is_empty() =>
+        {
+            Arc::unwrap_or_clone(distinct.input)
+        }
+        subquery => subquery,
+    }
+}
+
+/// The columns of queries that are further out remain outer ones.
+fn resolve_outer_columns(expression: Expr, schema: &DFSchema) -> Result<Expr> {
+    let result = expression.transform_up(|part| match part {
+        Expr::OuterReferenceColumn(_, column) if schema.has_column(&column) => Ok(Transformed::yes(column.into())),
+        part => Ok(Transformed::no(part)),
+    });
+    Ok(result?.data)
+}
+
+/// The one of `inputs` that has all the columns that `subquery` and `operand` take from any of them.
+fn choose_input<'a>(
+    inputs: &'a mut [LogicalPlan],
+    subquery: &Subquery,
+    operand: Option<&Expr>,
+) -> Result<&'a mut LogicalPlan> {
+    let schema = merge_schema(&Vec::from_iter(&*inputs));
+    let references =
+        subquery.outer_ref_columns.iter().chain(operand).map(|value| resolve_outer_columns(value.clone(), &schema));
+    let references = references.collect::<Result<Vec<_>>>()?;
+    match inputs.iter_mut().rfind(|input| references.iter().all(|value| has_all_columns(input.schema(), value))) {
+        Some(input) => Ok(input),
+        None => refuse("a subquery in the ON of an outer join can use only one side of the join"),
+    }
 }
 
 /// The join makes IN false where it should be NULL, which only AND and OR cannot tell apart.
@@ -75,10 +237,14 @@ fn check_memberships(condition: &Expr) -> Result<()> {
         Expr::BinaryExpr(BinaryExpr { op: operator @ (Operator::And | Operator::Or), .. }) => {
             split_binary(condition, *operator).into_iter().try_for_each(check_memberships)
         }
-        Expr::InSubquery(InSubquery { negated: false, .. }) => Ok(()),
-        _ if condition.exists(|part| Ok(matches!(part, Expr::InSubquery(_))))? => {
-            not_impl_err!("this use of IN or NOT IN with a subquery is not supported; use EXISTS or NOT EXISTS")
-        }
-        _ => Ok(()),
+        Expr::InSubquery(InSubquery { negated: false, expr, .. }) => refuse_memberships(expr),
+        _ => refuse_memberships(condition),
     }
+}
+
+fn refuse_memberships(value: &Expr) -> Result<()> {
+    if value.exists(|part| Ok(matches!(part, Expr::InSubquery(_))))? {
+        return refuse("this use of IN or NOT IN with a subquery is not supported; use EXISTS or NOT EXISTS");
+    }
+    Ok(())
 }

@@ -1,21 +1,51 @@
 //! The clauses of a query.
 
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, FunctionArg, FunctionArgExpr, GroupByExpr, Ident, JoinConstraint, JoinOperator, LimitClause,
-    OrderByKind, Query, Select, SelectFlavor, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetOperator,
-    SetQuantifier, TableAlias, TableFactor, TableWithJoins, Value, WildcardAdditionalOptions,
+    Distinct, Expr, FunctionArg, FunctionArgExpr, GroupByExpr, Ident, LimitClause, ObjectName, OrderByKind, Query,
+    Select, SelectFlavor, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetOperator, SetQuantifier,
+    TableFactor, TableFunctionArgs, UnaryOperator, Value, Values, WildcardAdditionalOptions,
 };
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::Parser;
 
-use super::names::name_subquery_columns;
-use super::{CALL_FUNCTION, refuse_if};
+use super::{refuse_if, remove_parentheses};
 use crate::error::Result;
 use crate::functions::refuse;
 
-pub fn check_query(query: &mut Query) -> Result<()> {
-    let Query { with, body, order_by, limit_clause, fetch, locks, for_clause, settings, format_clause, pipe_operators } =
-        query;
+pub const SERIES_FUNCTION: &str = "generate_series";
+
+/// PostgreSQL reads `(SELECT ... LIMIT 3) ORDER BY x` as one query, which sorts first.
+pub fn merge_nested_query(query: &mut Query) -> Result<()> {
+    fn merge_clause<T>(outer: &mut Option<T>, inner: Option<T>) -> Result<()> {
+        refuse_if(
+            outer.is_some() && inner.is_some(),
+            "WITH, ORDER BY or LIMIT is both inside and outside the parentheses of a query",
+        )?;
+        *outer = outer.take().or(inner);
+        Ok(())
+    }
+    while let SetExpr::Query(inner) = &mut *query.body {
+        check_endings(inner)?;
+        merge_clause(&mut query.with, inner.with.take())?;
+        merge_clause(&mut query.order_by, inner.order_by.take())?;
+        merge_clause(&mut query.limit_clause, inner.limit_clause.take())?;
+        let empty_body = SetExpr::Values(Values { explicit_row: false, value_keyword: false, rows: Vec::new() });
+        *query.body = std::mem::replace(&mut *inner.body, empty_body);
+    }
+    Ok(())
+}
+
+fn check_endings(query: &Query) -> Result<()> {
+    let Query {
+        with: _,
+        body: _,
+        order_by,
+        limit_clause,
+        fetch,
+        locks,
+        for_clause,
+        settings,
+        format_clause,
+        pipe_operators,
+    } = query;
     refuse_if(fetch.is_some(), "FETCH is not supported; use LIMIT")?;
     let has_other_clause = !locks.is_empty()
         || for_clause.is_some()
@@ -23,8 +53,36 @@ pub fn check_query(query: &mut Query) -> Result<()> {
         || format_clause.is_some()
         || !pipe_operators.is_empty()
         || matches!(limit_clause, Some(LimitClause::OffsetCommaLimit { .. }))
-        || order_by.as_ref().is_some_and(|order| !matches!(order.kind, OrderByKind::Expressions(_)));
-    refuse_if(has_other_clause, "a query can end only with ORDER BY, LIMIT and OFFSET")?;
+        || matches!(limit_clause, Some(LimitClause::LimitOffset { limit_by, .. }) if !limit_by.is_empty())
+        || order_by.as_ref().is_some_and(|order| {
+            !matches!(&order.kind, OrderByKind::Expressions(keys) if keys.iter().all(|key| key.with_fill.is_none()))
+        });
+    refuse_if(has_other_clause, "a query can end only with ORDER BY, LIMIT and OFFSET")
+}
+
+/// A literal in ORDER BY, GROUP BY or DISTINCT ON must be a position.
+fn check_key(key: &Expr) -> Result<()> {
+    let (mut operand, mut is_negated) = (remove_parentheses(key), false);
+    while let Expr::UnaryOp { op: UnaryOperator::Minus, expr } = operand {
+        (operand, is_negated) = (remove_parentheses(expr), true);
+    }
+    let is_valid = match operand {
+        Expr::Rollup(levels) => return levels.iter().flatten().try_for_each(check_key),
+        Expr::Value(value) => match &value.value {
+            Value::Number(text, _) => !is_negated && text.parse::<i32>().is_ok(),
+            value => matches!(value, Value::Placeholder(_)),
+        },
+        _ => true,
+    };
+    refuse_if(!is_valid, &format!("the key {:.60} is a constant, but not a position", key.to_string()))
+}
+
+pub fn check_query(query: &mut Query) -> Result<()> {
+    check_endings(query)?;
+    let Query { with, body, order_by, .. } = query;
+    if let Some(OrderByKind::Expressions(keys)) = order_by.as_ref().map(|order| &order.kind) {
+        keys.iter().try_for_each(|key| check_key(&key.expr))?;
+    }
     if let Some(with) = with {
         refuse_if(with.recursive, "WITH RECURSIVE is not supported; generate_series creates a sequence")?;
         with.cte_tables.iter_mut().try_for_each(|table| prepare_subquery(&mut table.query))?;
@@ -33,7 +91,7 @@ pub fn check_query(query: &mut Query) -> Result<()> {
     while let Some(operand) = operands.pop() {
         match operand {
             SetExpr::SetOperation { op, set_quantifier, left, right } => {
-                // DataFusion plans EXCEPT and INTERSECT as semi-joins, which do not count duplicates.
+                // EXCEPT and INTERSECT are semi-joins, which do not count duplicates.
                 let is_supported = matches!(set_quantifier, SetQuantifier::None | SetQuantifier::Distinct)
                     || (*op, *set_quantifier) == (SetOperator::Union, SetQuantifier::All);
                 refuse_if(
@@ -50,17 +108,13 @@ pub fn check_query(query: &mut Query) -> Result<()> {
 }
 
 fn prepare_subquery(query: &mut Query) -> Result<()> {
-    name_subquery_columns(&mut query.body);
-    // DataFusion removes the sort, whereas PostgreSQL passes the order on.
+    merge_nested_query(query)?;
+    // The operators above it run in parallel, whereas PostgreSQL passes the order on.
     let selects_first_rows = query.limit_clause.is_some()
         || query.body.as_select().is_some_and(|select| matches!(select.distinct, Some(Distinct::On(_))));
     let message =
         "ORDER BY in a subquery without LIMIT has no effect; move it to the outer query or into the aggregate";
     refuse_if(query.order_by.is_some() && !selects_first_rows, message)
-}
-
-pub fn has_wildcard(select: &Select) -> bool {
-    select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..)))
 }
 
 pub fn check_select(select: &Select) -> Result<()> {
@@ -94,34 +148,13 @@ pub fn check_select(select: &Select) -> Result<()> {
             _ => return refuse(format!("{item} is not supported")),
         }
     }
-    select.from.iter().try_for_each(|table| check_joins(table, has_wildcard(select)))
-}
-
-fn check_joins(table: &TableWithJoins, has_wildcard: bool) -> Result<()> {
-    use JoinOperator::{CrossJoin, FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
-    for relation in table.joins.iter().map(|join| &join.relation).chain([&table.relation]) {
-        if let TableFactor::NestedJoin { table_with_joins, .. } = relation {
-            check_joins(table_with_joins, has_wildcard)?;
-        }
+    if let GroupByExpr::Expressions(keys, _) = &select.group_by {
+        keys.iter().try_for_each(check_key)?;
     }
-    // DataFusion does not merge the two columns of USING, but selects one, which can be on the side that is NULL.
-    let admits_using = !has_wildcard
-        && table.joins.iter().all(|join| !matches!(join.join_operator, Right(_) | RightOuter(_) | FullOuter(_)));
-    table.joins.iter().try_for_each(|join| match &join.join_operator {
-        CrossJoin(JoinConstraint::None) => Ok(()),
-        Join(constraint)
-        | Inner(constraint)
-        | Left(constraint)
-        | LeftOuter(constraint)
-        | Right(constraint)
-        | RightOuter(constraint)
-        | FullOuter(constraint) => match constraint {
-            JoinConstraint::On(_) => Ok(()),
-            JoinConstraint::Using(_) if admits_using => Ok(()),
-            _ => refuse("write ON instead of NATURAL, and instead of USING beside * or a RIGHT or FULL join"),
-        },
-        _ => refuse(format!("{:.60} is not supported", join.to_string().trim())),
-    })
+    if let Some(Distinct::On(keys)) = &select.distinct {
+        keys.iter().try_for_each(check_key)?;
+    }
+    Ok(())
 }
 
 pub fn check_table(table: &mut TableFactor) -> Result<()> {
@@ -138,9 +171,7 @@ pub fn check_table(table: &mut TableFactor) -> Result<()> {
     }
 }
 
-/// DataFusion's series is always of `bigint`, and its column is named `value`.
-pub fn rewrite_series(table: &mut TableFactor) -> Result<()> {
-    let TableFactor::Table { name, alias, args: Some(arguments), .. } = table else { return Ok(()) };
+pub fn parse_series_bounds(name: &ObjectName, arguments: &TableFunctionArgs) -> Result<[i64; 2]> {
     let bounds = arguments.args.iter().map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(value)))
             if let Value::Number(text, _) = &value.value =>
@@ -149,20 +180,8 @@ pub fn rewrite_series(table: &mut TableFactor) -> Result<()> {
         }
         _ => None,
     });
-    let is_series = name.to_string().eq_ignore_ascii_case("generate_series");
-    let Some(&[start, end]) = bounds.collect::<Option<Vec<_>>>().as_deref().filter(|_| is_series) else {
-        return refuse("the only function in FROM is generate_series(start, end) of integer literals");
-    };
-    let default_alias = TableAlias { explicit: true, name: "generate_series".into(), columns: Vec::new(), at: None };
-    let alias = alias.take().unwrap_or(default_alias);
-    let cast = if i32::try_from(start).is_ok() && i32::try_from(end).is_ok() { "::integer" } else { "::bigint" };
-    let text = format!("SELECT {CALL_FUNCTION}('{cast}', value) AS value FROM generate_series({start}, {end})");
-    let mut subquery = Parser::new(&PostgreSqlDialect {}).try_with_sql(&text)?.parse_query()?;
-    if let SetExpr::Select(select) = &mut *subquery.body
-        && let [SelectItem::ExprWithAlias { alias: column_name, .. }] = &mut select.projection[..]
-    {
-        *column_name = alias.name.clone();
+    match bounds.collect::<Option<Vec<_>>>().as_deref() {
+        Some(&[start, end]) if name.to_string().eq_ignore_ascii_case(SERIES_FUNCTION) => Ok([start, end]),
+        _ => refuse("the only function in FROM is generate_series(start, end) of integer literals"),
     }
-    *table = TableFactor::Derived { lateral: false, subquery, alias: Some(alias), sample: None };
-    Ok(())
 }

@@ -5,10 +5,11 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, ExactNumberInfo, Expr, Function, FunctionArg,
     FunctionArgExpr, FunctionArgumentClause, FunctionArgumentList, FunctionArguments, Ident, Interval, TimezoneInfo,
-    TrimWhereField, UnaryOperator, Value, WindowFrameBound, WindowFrameUnits, WindowType, visit_expressions,
+    UnaryOperator, Value, WindowFrameBound, WindowFrameUnits, WindowType, visit_expressions,
 };
 
-use super::{CALL_FUNCTION, SUMMAND_FUNCTION, refuse_if};
+use super::names::get_trim_function;
+use super::{CALL_FUNCTION, refuse_if};
 use crate::error::Result;
 use crate::functions::{AGGREGATES, refuse};
 
@@ -91,7 +92,7 @@ fn is_supported(expression: &Expr) -> bool {
         Value(value) => {
             use self::Value::{Boolean, DollarQuotedString, Null, Number, Placeholder, SingleQuotedString};
             matches!(value.value, Number(_, false) | SingleQuotedString(_) | DollarQuotedString(_) | Boolean(_) | Null)
-                || matches!(&value.value, Placeholder(name) if name[1..].parse::<u16>().is_ok())
+                || matches!(&value.value, Placeholder(name) if name.strip_prefix('$').is_some_and(|number| number.parse::<std::num::NonZeroU16>().is_ok()))
         }
         UnaryOp { op, .. } => matches!(op, UnaryOperator::Minus | UnaryOperator::Not),
         Like { any, escape_char, .. } | ILike { any, escape_char, .. } => !any && escape_char.is_none(),
@@ -215,14 +216,10 @@ pub fn rewrite_expression(expression: Expr) -> Result<Expr> {
             let arguments = [Some(expr), substring_from, substring_for].into_iter().flatten().map(|operand| *operand);
             create_call(if shorthand { "substr" } else { "substring" }, arguments)
         }
-        Expr::Trim { trim_where, trim_what, expr, .. } => {
-            let name = match trim_where {
-                Some(TrimWhereField::Leading) => "ltrim",
-                Some(TrimWhereField::Trailing) => "rtrim",
-                Some(TrimWhereField::Both) | None => "btrim",
-            };
-            create_call(name, [*expr].into_iter().chain(trim_what.map(|characters| *characters)))
-        }
+        Expr::Trim { trim_where, trim_what, expr, .. } => create_call(
+            get_trim_function(trim_where),
+            [*expr].into_iter().chain(trim_what.map(|characters| *characters)),
+        ),
         Expr::Function(call) => rewrite_call(call),
         expression => expression,
     })
@@ -230,15 +227,7 @@ pub fn rewrite_expression(expression: Expr) -> Result<Expr> {
 
 fn rewrite_call(call: Function) -> Expr {
     let name = get_function_name(&call);
-    let rename = |name: &str| {
-        let mut call = Function { name: Ident::new(name).into(), ..call.clone() };
-        if let ("sum", FunctionArguments::List(list)) = (name, &mut call.args)
-            && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(summand))] = &mut list.args[..]
-        {
-            *summand = create_call(SUMMAND_FUNCTION, [summand.clone()]);
-        }
-        Expr::Function(call)
-    };
+    let rename = |name: &str| Expr::Function(Function { name: Ident::new(name).into(), ..call.clone() });
     match &name[..] {
         // As PostgreSQL computes it, so that the average has the same digits.
         "avg" => create_call("/", [create_call("::numeric", [rename("sum")]), rename("count")]),

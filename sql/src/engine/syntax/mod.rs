@@ -1,5 +1,5 @@
 //! Admits only the syntax that has PostgreSQL's meaning, and replaces every function, operator and cast with a call
-//! of [`CALL_FUNCTION`], to which DataFusion's planner gives no meaning of its own.
+//! of [`CALL_FUNCTION`].
 
 mod catalog;
 mod clauses;
@@ -10,6 +10,7 @@ mod with_queries;
 use std::ops::ControlFlow;
 
 pub use catalog::check_catalog_statement;
+pub use clauses::{SERIES_FUNCTION, parse_series_bounds};
 use datafusion::sql::sqlparser::ast::{
     Expr, LimitClause, Query, Select, Statement, TableFactor, Value, VisitMut, VisitorMut,
 };
@@ -19,8 +20,6 @@ use crate::functions::refuse;
 
 /// Its first argument is the name of a function.
 pub const CALL_FUNCTION: &str = "call";
-/// Returns its argument. DataFusion's planner takes the result for a number, which `sum` requires.
-pub const SUMMAND_FUNCTION: &str = "(summand)";
 
 pub fn rewrite_statement(statement: &mut Statement) -> Result<()> {
     match statement {
@@ -31,6 +30,13 @@ pub fn rewrite_statement(statement: &mut Statement) -> Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+pub fn remove_parentheses(mut expression: &Expr) -> &Expr {
+    while let Expr::Nested(operand) = expression {
+        expression = operand;
+    }
+    expression
 }
 
 fn refuse_if(condition: bool, message: &str) -> Result<()> {
@@ -50,23 +56,20 @@ impl VisitorMut for Rewriter {
     type Break = SqlError;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
+        convert_result(clauses::merge_nested_query(query))?;
         self.query_count += 1;
         // DataFusion can remove the sort of such a query.
         let has_no_limit = matches!(query.limit_clause, Some(LimitClause::LimitOffset { limit: None, .. }));
         convert_result(refuse_if(self.query_count > 1 && has_no_limit, "OFFSET in a subquery needs a LIMIT"))?;
-        convert_result(clauses::check_query(query).and_then(|()| names::resolve_sort_keys(query)))
+        convert_result(clauses::check_query(query))
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
-        convert_result(clauses::check_select(select).and_then(|()| names::name_columns(select)))
+        convert_result(clauses::check_select(select).map(|()| names::name_columns(select)))
     }
 
     fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<SqlError> {
         convert_result(clauses::check_table(table))
-    }
-
-    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<SqlError> {
-        convert_result(clauses::rewrite_series(table))
     }
 
     fn pre_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<SqlError> {

@@ -1,4 +1,4 @@
-//! DataFusion evaluates a `WITH` query for each use, and PostgreSQL once. So one that is used twice must not depend on
+//! A `WITH` query is evaluated for each use, and in PostgreSQL once. So one that is used twice must not depend on
 //! the order in which its rows arrive.
 
 use std::collections::{HashMap, HashSet};

@@ -1,0 +1,177 @@
+//! One SELECT, in the order in which its clauses apply.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use datafusion::arrow::array::UInt64Array;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::error::DataFusionError;
+use datafusion::functions_aggregate::expr_fn::first_value;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, SortExpr, Volatility,
+};
+use datafusion::sql::sqlparser::ast::{Distinct, OrderByExpr, Select, SelectItem, SelectItemQualifiedWildcardKind};
+
+use super::names::{Label, NamedColumn, Namespace, create_missing_table_error, get_table_name};
+use super::references::create_sort_key;
+use super::tables::{Relation, list_identifiers};
+use super::{Binder, Scope, Selection};
+use crate::engine::operators::{create_filter, remove_duplicates};
+use crate::error::{ErrorKind, Result};
+use crate::functions::refuse;
+
+impl Binder<'_> {
+    pub(super) fn bind_select(
+        &self,
+        select: &Select,
+        order: &[OrderByExpr],
+        outer: &Namespace<'_>,
+    ) -> Result<Selection> {
+        let Relation { mut plan, columns } = self.bind_from(&select.from, outer)?;
+        let namespace = &outer.create_inner(&columns);
+        if let Some(condition) = &select.selection {
+            plan = self.bind_where(plan, self.resolve(condition, namespace)?)?;
+        }
+        // The outputs come first in `values`, and then the keys that are not among them.
+        let (labels, mut values) = self.resolve_items(&select.projection, namespace)?;
+        let mut add_key = |key| {
+            let key = self.resolve_sort_key(key, &labels, &values[..labels.len()], namespace)?;
+            Ok(values.iter().position(|value| *value == key).unwrap_or_else(|| {
+                values.push(key);
+                values.len() - 1
+            }))
+        };
+        let sort_indexes = order.iter().map(|key| add_key(&key.expr)).collect::<Result<Vec<_>>>()?;
+        let distinct_indexes = match &select.distinct {
+            Some(Distinct::On(keys)) => keys.iter().map(add_key).collect::<Result<Vec<_>>>()?,
+            _ => Vec::new(),
+        };
+        plan = self.bind_grouping(plan, select, &labels, &mut values, namespace)?;
+        plan = self.bind_windows(plan, &mut values)?;
+        self.join_subqueries(std::slice::from_mut(&mut plan), &mut values)?;
+        let mut values = self.bind_all(values, &Scope { schema: plan.schema() })?;
+        if order.is_empty() && matches!(select.distinct, None | Some(Distinct::All)) {
+            return Ok(Selection { plan, outputs: values, labels });
+        }
+        let scope = &Scope { schema: plan.schema() };
+        let typed_values = values.drain(..).map(|value| self.resolve_literal(value, scope));
+        let typed_values = typed_values.collect::<Result<Vec<_>>>()?;
+        values.extend(self.names.append_columns(&mut plan, typed_values)?.into_iter().map(Expr::Column));
+        let mut sort_keys = Vec::from_iter(
+            sort_indexes.iter().zip(order).map(|(index, key)| create_sort_key(values[*index].clone(), key)),
+        );
+        match &select.distinct {
+            Some(Distinct::Distinct) if values.len() > labels.len() => {
+                return Err(
+                    ErrorKind::Planning.with_message("with DISTINCT, each key of ORDER BY must be in the select list")
+                );
+            }
+            Some(Distinct::Distinct) => plan = self.create_distinct(plan, values.clone(), Vec::new())?,
+            Some(Distinct::On(_)) => {
+                let prefix_length = sort_indexes.iter().take_while(|index| distinct_indexes.contains(index)).count();
+                let is_prefix = distinct_indexes.iter().all(|index| sort_indexes[..prefix_length].contains(index));
+                if prefix_length < order.len() && !is_prefix {
+                    return Err(ErrorKind::Planning.with_message("ORDER BY must start with the keys of DISTINCT ON"));
+                }
+                let keys = distinct_indexes.iter().map(|index| values[*index].clone()).collect();
+                plan = self.select_first_rows(
+                    plan,
+                    keys,
+                    sort_keys.split_off(prefix_length),
+                    &mut values[..labels.len()],
+                )?;
+            }
+            _ => {}
+        }
+        values.truncate(labels.len());
+        Ok(Selection { plan: self.create_sort(plan, sort_keys)?, outputs: values, labels })
+    }
+
+    /// Also for HAVING.
+    pub(super) fn bind_where(&self, mut input: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
+        let condition = self.bind_predicate(std::slice::from_mut(&mut input), condition)?;
+        create_filter(input, Some(condition))
+    }
+
+    fn resolve_items(&self, items: &[SelectItem], namespace: &Namespace<'_>) -> Result<(Vec<Label>, Vec<Expr>)> {
+        let expand_wildcard = |is_selected: &dyn Fn(&NamedColumn) -> bool| {
+            let columns = namespace.columns.iter().filter(|column| is_selected(column));
+            Vec::from_iter(columns.map(|column| (column.label.clone(), column.to_expression())))
+        };
+        let mut outputs = Vec::new();
+        for item in items {
+            outputs.extend(match item {
+                SelectItem::ExprWithAlias { expr, alias } => {
+                    vec![(Label::new(&alias.value), self.resolve(expr, namespace)?)]
+                }
+                SelectItem::ExprWithAliases { expr, aliases } if let [name, title] = &aliases[..] => {
+                    vec![(
+                        Label { name: name.value.clone(), title: title.value.clone() },
+                        self.resolve(expr, namespace)?,
+                    )]
+                }
+                SelectItem::Wildcard(_) if !namespace.columns.is_empty() => {
+                    expand_wildcard(&|column| !column.is_merged)
+                }
+                SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
+                    let identifiers = list_identifiers(name);
+                    let table = get_table_name(&identifiers)?;
+                    let columns = expand_wildcard(&|column| column.table.as_deref() == Some(table));
+                    if columns.is_empty() {
+                        return Err(create_missing_table_error(table));
+                    }
+                    columns
+                }
+                _ => return refuse(format!("SELECT {item} is not supported here")),
+            });
+            self.check_column_count(outputs.len())?;
+        }
+        Ok(outputs.into_iter().unzip())
+    }
+
+    /// DISTINCT ON. Replaces each of `outputs`, which are columns of `input`, with a column of the result.
+    fn select_first_rows(
+        &self,
+        mut input: LogicalPlan,
+        keys: Vec<Expr>,
+        mut order: Vec<SortExpr>,
+        outputs: &mut [Expr],
+    ) -> Result<LogicalPlan> {
+        self.bind_sort_keys(&mut order, &Scope { schema: input.schema() })?;
+        // Each column has an aggregate of its own, and all of them must choose the same one of tied rows.
+        let row_id = ScalarUDF::from(RowId(Signature::nullary(Volatility::Volatile))).call(Vec::new());
+        order.push(Expr::from(self.names.append_columns(&mut input, [row_id])?.remove(0)).sort(true, false));
+        let mut calls = Vec::new();
+        for value in remove_duplicates(outputs.to_vec()).into_iter().filter(|value| !keys.contains(value)) {
+            let column = self.names.create_column("first");
+            outputs.iter_mut().filter(|output| **output == value).for_each(|output| *output = column.clone().into());
+            calls.push(first_value(value, order.clone()).alias(column.name));
+        }
+        self.create_distinct(input, keys, calls)
+    }
+}
+
+/// Returns another number for each row.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct RowId(Signature);
+
+impl ScalarUDFImpl for RowId {
+    fn name(&self) -> &str {
+        "row_id"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, _types: &[DataType]) -> Result<DataType, DataFusionError> {
+        Ok(DataType::UInt64)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue, DataFusionError> {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let row_count = call.number_rows as u64;
+        let first_id = NEXT_ID.fetch_add(row_count, Ordering::Relaxed);
+        Ok(ColumnarValue::Array(Arc::new(UInt64Array::from_iter_values(first_id..first_id + row_count))))
+    }
+}

@@ -1,0 +1,68 @@
+//! The terms of a conjunction. A row passes only if each term is true, so false and NULL are the same.
+
+use datafusion::common::Column;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::logical_expr::utils::{conjunction, split_binary, split_conjunction};
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, Operator, lit};
+
+use crate::engine::operators::{remove_duplicates, replace_columns};
+use crate::error::Result;
+
+/// Includes each term that every branch of an OR has, which can be the key of a join.
+pub fn split_terms(condition: Option<&Expr>) -> Vec<Expr> {
+    let mut terms = Vec::new();
+    for term in condition.into_iter().flat_map(split_conjunction).filter(|term| **term != lit(true)) {
+        let branches = Vec::from_iter(split_binary(term, Operator::Or).into_iter().map(split_conjunction));
+        if let [first_branch, other_branches @ ..] = &branches[..]
+            && !other_branches.is_empty()
+        {
+            let is_common = |part: &&Expr| other_branches.iter().all(|branch| branch.contains(part));
+            terms.extend(first_branch.iter().copied().filter(|part| !may_fail(part)).filter(is_common).cloned());
+        }
+        terms.push(term.clone());
+    }
+    terms
+}
+
+fn may_fail(term: &Expr) -> bool {
+    term.exists(|part| Ok(matches!(part, Expr::ScalarFunction(_)))).expect("the closure returns no error")
+}
+
+/// A term that can fail is evaluated only for the rows that pass the terms before it, and those that cannot fail.
+/// DataFusion's AND would evaluate the quotient of `n <> 0 AND 10 / n > 1` for every row.
+pub fn combine_terms(terms: Vec<Expr>) -> Option<Expr> {
+    let (fallible_terms, other_terms): (Vec<_>, Vec<_>) = remove_duplicates(terms).into_iter().partition(may_fail);
+    let mut stages = Vec::from_iter(conjunction(other_terms).into_iter().chain(fallible_terms));
+    let last_stage = stages.pop()?;
+    if stages.is_empty() {
+        return Some(last_stage);
+    }
+    let branches = stages.into_iter().map(|stage| (Box::new(stage.is_not_true()), Box::new(lit(false))));
+    Some(Expr::Case(Case::new(None, branches.collect(), Some(Box::new(last_stage)))))
+}
+
+/// The terms for rows that match all of `terms`: `a = b` and `a > 1` imply `b > 1`, which can limit the scan of `b`.
+pub fn derive_terms(terms: &[&Expr]) -> Result<Vec<Expr>> {
+    let equal_columns = Vec::from_iter(terms.iter().filter_map(|term| match term {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => left.try_as_col().zip(right.try_as_col()),
+        _ => None,
+    }));
+    let mut derived_terms = Vec::new();
+    for term in terms.iter().filter(|term| !may_fail(term)) {
+        let mut columns: Vec<&Column> = Vec::from_iter(term.column_refs());
+        if columns.len() != 1 {
+            continue;
+        }
+        let mut index = 0;
+        while let Some(&column) = columns.get(index) {
+            for (source, target) in equal_columns.iter().flat_map(|&(left, right)| [(left, right), (right, left)]) {
+                if source == column && !columns.contains(&target) {
+                    columns.push(target);
+                    derived_terms.push(replace_columns((*term).clone(), |_| Some(target.clone().into()))?);
+                }
+            }
+            index += 1;
+        }
+    }
+    Ok(derived_terms)
+}

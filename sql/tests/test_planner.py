@@ -1,0 +1,127 @@
+"""Statements whose names, keys, joins and subqueries a planner can confuse give PostgreSQL's result."""
+
+import psycopg
+import pytest
+from allowlist import load_table
+
+ORDERS = [(1, 7, 1, "A", 3), (2, 7, 2, None, 0), (3, 7, 3, "B", 1), (4, 8, 1, None, 2), (5, None, 1, "A", None)]
+EVENTS = [(1, 7, 3, "A", 0), (2, None, 2, None, 5), (4, 8, 1, None, 1)]
+COLUMNS = {"id": "bigint", "customer": "bigint", "event": "bigint", "coupon": "text", "seats": "bigint"}
+TOTALS = """WITH buyers AS (SELECT customer FROM purchases GROUP BY customer), totals AS (
+            SELECT b.customer, p.event, sum(p.id) AS cents FROM buyers b JOIN purchases p ON p.customer = b.customer
+            GROUP BY b.customer, p.event)"""
+TWO_IDS = "FROM shows s JOIN purchases q ON q.event = s.event WHERE s.id = p.event AND q.id = p.seats"
+SAME_COUPON = "FROM purchases p JOIN shows s ON p.coupon IS NOT DISTINCT FROM s.coupon"
+
+QUERIES = {
+    "correlated columns of one name in EXISTS": f"SELECT id FROM purchases p WHERE EXISTS (SELECT 1 {TWO_IDS})",
+    "correlated columns of one name in an aggregate": f"SELECT id, (SELECT count(*) {TWO_IDS}) FROM purchases p",
+    "LIMIT beside a correlated table": """SELECT id FROM shows s WHERE EXISTS (SELECT 1 FROM (SELECT * FROM purchases
+        WHERE id = s.id) p JOIN (SELECT id FROM shows ORDER BY seats DESC LIMIT 1) best ON best.id = p.event)""",
+    "USING in a subquery": """SELECT id FROM purchases p
+        WHERE EXISTS (SELECT 1 FROM purchases a JOIN shows b USING (id) WHERE id = 2)""",
+    "correlated GROUP BY": """SELECT id, (SELECT count(*) FROM shows s WHERE s.id = p.id GROUP BY s.id)
+        FROM purchases p WHERE EXISTS (SELECT DISTINCT seats FROM shows s WHERE s.id >= p.id)""",
+    "correlated value in CASE": """SELECT id, CASE WHEN id < 3 THEN (SELECT 1 / count(*) FROM shows s WHERE s.id = p.id)
+        END FROM purchases p""",
+    "EXISTS in the select list": "SELECT id, EXISTS (SELECT 1 FROM shows s WHERE s.id = p.id) FROM purchases p",
+    "DISTINCT after a grouped join": f"{TOTALS} SELECT DISTINCT customer FROM totals",
+    "two keys after a grouped join": f"{TOTALS} SELECT customer, sum(cents) FROM totals GROUP BY customer, event",
+    "one key after a grouped join": f"{TOTALS} SELECT customer, sum(cents) FROM totals GROUP BY customer",
+    "peers after a grouped join": f"{TOTALS} SELECT customer, sum(cents) OVER (ORDER BY customer) FROM totals",
+    "repeated key": "SELECT event FROM purchases GROUP BY 1, event HAVING count(*) > 1",
+    "repeated key in ROLLUP": "SELECT event, seats, count(*) FROM purchases GROUP BY event, ROLLUP (2, event)",
+    "null-safe join beside a join": f"SELECT p.id, s.id, t.id {SAME_COUPON} JOIN shows t ON t.customer = p.customer",
+    "null-safe join beside WHERE": f"SELECT p.id, s.id {SAME_COUPON} WHERE p.customer = s.customer",
+    "two series": "SELECT (SELECT sum(s) FROM generate_series(1, 5) s), (SELECT sum(s) FROM generate_series(1, 9) s)",
+    "opposite orders of string_agg": """SELECT string_agg(DISTINCT coupon, ',' ORDER BY coupon),
+        string_agg(DISTINCT coupon, ',' ORDER BY coupon DESC), string_agg(coupon, ',' ORDER BY id) FROM purchases""",
+    "sort by USING column": "SELECT p.seats, s.id FROM purchases p LEFT JOIN shows s USING (id) ORDER BY -id LIMIT 1",
+    "sort after parentheses": "(SELECT id FROM purchases LIMIT 2) ORDER BY id DESC",
+    "FILTER with GROUP BY": "SELECT max(6 / seats) FILTER (WHERE seats > 0) FROM purchases GROUP BY customer",
+    "FILTER in a window": "SELECT max(6 / seats) FILTER (WHERE seats > 0) OVER (ORDER BY id) FROM purchases",
+    "guarded quotient": "SELECT id FROM purchases WHERE seats <> 0 AND 6 / seats > 2",
+    "mirrored equality": "SELECT id FROM purchases WHERE event = 1 AND 1 = event",
+    "mirrored bound": "SELECT id FROM purchases WHERE event >= 1 AND 1 < event",
+    "NULL bound": "SELECT id FROM purchases WHERE event > NULL AND event > 1",
+    "moving bool_and": "SELECT id, bool_and(seats > 0) OVER (ORDER BY id ROWS 1 PRECEDING) FROM purchases",
+    "window over bytea": "SELECT id, sum(id) OVER (ORDER BY coupon::bytea) FROM purchases",
+}
+
+
+@pytest.fixture(scope="module", autouse=True)
+def load_tables(cluster, postgres):
+    definitions = ", ".join(f"{name} {sql_type}" for name, sql_type in COLUMNS.items())
+    for table, rows in {"purchases": ORDERS, "shows": EVENTS}.items():
+        load_table(cluster, postgres, table, definitions, [dict(zip(COLUMNS, row, strict=True)) for row in rows])
+
+
+@pytest.mark.parametrize("name", QUERIES)
+def test_a_query_has_the_same_rows(fetch_rows, postgres, name):
+    expected = postgres.execute(QUERIES[name]).fetchall()
+    assert sorted(fetch_rows(QUERIES[name]), key=repr) == sorted(expected, key=repr)
+
+
+@pytest.mark.parametrize(
+    ("query", "form"),
+    [
+        ("EXISTS (SELECT 1 FROM shows s WHERE s.id = p.id GROUP BY ROLLUP (s.coupon))", "ROLLUP in a correlated"),
+        ("0 IN (SELECT count(*) FROM shows s WHERE s.id = p.id GROUP BY ROLLUP (s.coupon))", "ROLLUP in a correlated"),
+        ("1 = (SELECT count(*) FROM shows s WHERE s.id < p.id)", "only with ="),
+        ("1 = (SELECT count(*) FROM shows s WHERE s.id = p.id GROUP BY s.seats)", "grouped at most"),
+        ("id IN (VALUES ((SELECT 1)))", "subquery in VALUES"),
+    ],
+)
+def test_a_refusal_names_the_form(fetch_rows, query, form):
+    with pytest.raises(psycopg.NotSupportedError, match=form):
+        fetch_rows(f"SELECT id FROM purchases p WHERE {query}")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM purchases WHERE EXISTS (SELECT 1 FROM shows a, shows b WHERE id = 1)",
+        "SELECT id FROM purchases p WHERE EXISTS (SELECT 1 FROM (SELECT 1 AS k) p WHERE p.id = k)",
+        "SELECT event, (SELECT count(*) FROM shows s WHERE s.id = p.id) FROM purchases p GROUP BY event",
+        "SELECT id FROM (SELECT p.id, s.id FROM purchases p, shows s) pairs",
+        "SELECT DISTINCT event FROM purchases ORDER BY id",
+        "SELECT DISTINCT ON (event) id FROM purchases ORDER BY id",
+        "SELECT id FROM purchases ORDER BY 1.5",
+        "WITH unused AS (SELECT missing FROM shows) SELECT 1",
+    ],
+)
+def test_an_invalid_query_fails(connection, postgres, query):
+    for database in (postgres, connection):
+        with pytest.raises((psycopg.ProgrammingError, psycopg.NotSupportedError)):
+            database.execute(query)
+
+
+def test_distinct_on_takes_all_columns_from_one_of_tied_rows(fetch_rows):
+    rows = fetch_rows(
+        """SELECT DISTINCT ON (i % 50) i, i::text, i::numeric, i % 2 = 0 FROM generate_series(1, 30000) i
+           ORDER BY i % 50, i % 3"""
+    )
+    assert len(rows) == 50
+    assert all(row == (row[0], str(row[0]), row[0], row[0] % 2 == 0) and row[0] % 3 == 0 for row in rows)
+
+
+@pytest.mark.parametrize(
+    "clauses",
+    [
+        "purchases p JOIN shows s ON s.id = p.event WHERE p.event = 2",
+        "shows s, purchases p WHERE (s.id = p.event AND p.id = 1 OR s.id = p.event AND s.seats = 1) AND p.event = 2",
+        "(SELECT event, count(*) FROM purchases GROUP BY 1) p LEFT JOIN shows s ON s.id = p.event WHERE p.event = 2",
+        "purchases p WHERE EXISTS (SELECT 1 FROM shows s WHERE s.id = p.event) AND p.event = 2",
+    ],
+)
+def test_a_filter_on_a_join_key_limits_both_scans(fetch_rows, clauses):
+    plans = dict(fetch_rows(f"EXPLAIN SELECT count(*) FROM {clauses}"))
+    scans = [line for line in plans["logical_plan"].splitlines() if "TableScan" in line]
+    assert len(scans) == 2 and all("= Int64(2)" in scan for scan in scans)
+    assert "HashJoinExec" in plans["physical_plan"]
+
+
+def test_the_uses_of_with_queries_are_limited(fetch_rows):
+    definitions = "".join(f", t{index + 1} AS (SELECT a.k FROM t{index} a, t{index} b)" for index in range(9))
+    with pytest.raises(psycopg.errors.StatementTooComplex, match="each use of a WITH query"):
+        fetch_rows(f"WITH t0 AS (SELECT 1 AS k){definitions} SELECT k FROM t9")
