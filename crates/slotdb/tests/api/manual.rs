@@ -116,7 +116,8 @@ async fn run_client_examples() -> Result<(), Error> {
     let view = db.view("seats", KeyRange::prefix((42, "A")));
     assert_eq!(view.read_rows().await?.rows.len(), 3);
 
-    let verdict = match db.transaction().delete("seats", (42, "A", 13)).commit().await {
+    let seat = db.get("seats", (42, "A", 13)).await?;
+    let verdict = match db.transaction().check_unchanged(&seat).delete("seats", (42, "A", 13)).commit().await {
         Err(Error::OutcomeUnknown { intent_id, .. }) => db.resolve_intent(intent_id).await?,
         result => result?,
     };
