@@ -236,7 +236,7 @@ impl CheckpointService {
         self.shared.history.check_key_erasure(position).await
     }
 
-    /// Answers `Query::Retention` for a node whose log has `end`.
+    /// Answers `Query::Retention` for a node whose log has `end`. The response has the present log time.
     pub async fn read_retention(&self, end: &LogEnd) -> Result<ReadResponse, RequestError> {
         let result = self.shared.history.measure_size().await;
         let (newest, size) = result.map_err(|error| Refusal::Unavailable(error.to_string()))?;
@@ -257,7 +257,11 @@ impl CheckpointService {
             purge_position: catalog.get_purge_position(),
             erased_position: purge.finished_position.min(Position(erased_generation / 2)),
         };
-        Ok(ReadResponse { position: head.position, time: head.time, result: QueryResult::Retention(Box::new(status)) })
+        Ok(ReadResponse {
+            position: head.position,
+            time: end.log_time,
+            result: QueryResult::Retention(Box::new(status)),
+        })
     }
 }
 
