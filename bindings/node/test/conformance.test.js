@@ -51,6 +51,12 @@ const executeCall = async (database, table, start, call) => {
     }
     case "insert":
       return (await database.insert(table, call.key, call.value)).accepted;
+    case "insert_with_schema":
+      await database.createTable(`${table}_typed`);
+      await database.setSchema(`${table}_typed`, call.fields);
+      return (await database.withOptions({ route: "log" }).insert(`${table}_typed`, call.key, call.value)).accepted;
+    case "list_conflicts":
+      return (await database.listConflicts({ after: start })).map(({ key, value }) => [key, value]);
     case "get":
       return database.get(table, call.key).then((row) => (row ? [row.value] : []));
     case "scan":

@@ -70,6 +70,13 @@ def execute_call(
             return [format_verdict(run.verdict), [] if run.repeated else run.value]
         case "insert":
             return database.insert(table, tuple(call["key"]), call["value"]).accepted
+        case "insert_with_schema":
+            database.create_table(f"{table}_typed")
+            database.set_schema(f"{table}_typed", call["fields"])
+            writer = database.with_options(route="log")
+            return writer.insert(f"{table}_typed", tuple(call["key"]), call["value"]).accepted
+        case "list_conflicts":
+            return [[conflict.key, conflict.value] for conflict in database.list_conflicts(after=start)]
         case "get":
             return [row.value] if (row := database.get(table, tuple(call["key"]))) else []
         case "scan":

@@ -2,10 +2,12 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, bail};
-use slotdb::{ConnectOptions, Database, NodeControl, NodeRole};
+use anyhow::{Context, anyhow, bail};
+use slotdb::{ConnectOptions, Database, Error, NodeControl, NodeRole, RefusalReason};
 use slotdb_flags::ConnectArgs;
 use slotdb_format::cluster_version::ClusterVersion;
+
+use super::output::Incomplete;
 
 #[derive(clap::Args)]
 pub struct DrainArgs {
@@ -46,7 +48,16 @@ async fn run_control(NodeArgs { address, connection }: &NodeArgs, control: NodeC
     if cluster_version < ClusterVersion::V5.to_number() {
         bail!("the cluster has version {cluster_version}; finish its upgrade first, or stop the node with SIGTERM");
     }
-    let status = database.control_node(control).await.with_context(|| format!("{address} refuses"))?;
+    let advice = match control {
+        NodeControl::Drain => "the node may go on draining; run the command again to wait, or with --undo",
+        _ => "the change may still take effect; run the command again",
+    };
+    let report_incomplete = |error: anyhow::Error| Incomplete::new(&error, advice).into();
+    let status = match database.control_node(control).await {
+        // The node may have acted on a request whose response was lost, or on an earlier poll.
+        Err(error @ Error::Refused(RefusalReason::Unavailable(_))) => return Err(report_incomplete(error.into())),
+        result => result.with_context(|| format!("{address} refuses"))?,
+    };
     let state = match (control, status.role) {
         _ if status.is_complete => return Ok(()),
         (NodeControl::Drain, NodeRole::Leader) => {
@@ -60,6 +71,5 @@ async fn run_control(NodeArgs { address, connection }: &NodeArgs, control: NodeC
         }
         (_, role) => format!("has the role {role:?}"),
     };
-    let effect = if control == NodeControl::Drain { "; it goes on draining" } else { "" };
-    bail!("after {timeout_ms} ms, {address} {state}{effect}")
+    Err(report_incomplete(anyhow!("after {timeout_ms} ms, {address} {state}")))
 }

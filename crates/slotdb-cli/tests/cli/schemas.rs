@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use slotdb::{Database, KeyRange, Position, Scan, TransactionBuilder};
+use slotdb::{Database, Error, KeyRange, Position, Scan, TransactionBuilder};
 
 use crate::store::*;
+use crate::token_rights::{SecureNode, is_denied};
 
 #[test]
 fn a_schema_and_included_fields_survive_a_restart_and_a_restore_of_their_table() {
@@ -128,4 +129,69 @@ fn a_purge_passes_no_subscription_that_is_created_beside_it() {
         assert_eq!(consumer.list_subscriptions().await.unwrap(), []);
         assert_eq!(consumer.open_subscription("late", ["orders"], Some(position)).await.unwrap(), position);
     });
+}
+
+#[test]
+fn the_lag_grows_while_the_database_is_idle() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "orders"]);
+    run_client(&node, &["open-subscription", "warehouse", "orders"]);
+    put_row(&node, &["orders", "1", "{}"]);
+    std::thread::sleep(Duration::from_secs(4));
+    let lag_ms = run_client(&node, &["subscriptions"])[0]["lag_ms"].as_u64().unwrap();
+    assert!(lag_ms >= 3000, "the lag is {lag_ms} ms");
+}
+
+#[test]
+fn a_purge_that_one_subscription_prevents_moves_no_other() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    for (name, table) in [("warehouse", "orders"), ("mailer", "customers")] {
+        run_client(&node, &["create-table", table]);
+        run_client(&node, &["open-subscription", name, table]);
+    }
+    put_row(&node, &["customers", "1", "{}"]);
+    let expected = run_client(&node, &["scan", "slotdb_subscriptions"]);
+    let output = node.run_client(&["purge", "--yes", "--timeout-ms", "3000"]).expect_exit_code(1);
+    output.expect_error("\"mailer\" has acknowledged only");
+    assert_eq!(run_client(&node, &["scan", "slotdb_subscriptions"]), expected);
+}
+
+#[tokio::test]
+async fn a_call_that_the_token_cannot_finish_changes_no_subscription() {
+    let node = SecureNode::start(&["warehouse --allow own=read --allow slotdb_subscriptions=insert,update"]).await;
+    let (admin, consumer) = (node.connect("admin").await, node.connect("warehouse").await);
+    let start = admin.open_subscription("first", ["own"], None).await.unwrap();
+    let end = admin.transaction().put("other", 1, json!({})).commit().await.unwrap().position;
+    let expected = admin.list_subscriptions().await.unwrap();
+    for database in [&consumer, &node.connect("read-write").await] {
+        assert!(is_denied(&database.start_purge(Some(end)).await));
+        assert_eq!(admin.list_subscriptions().await.unwrap(), expected);
+    }
+
+    admin.start_purge(None).await.unwrap();
+    let expected = admin.list_subscriptions().await.unwrap();
+    for _ in 0..2 {
+        let result = consumer.open_subscription("second", ["own"], Some(start)).await;
+        assert!(
+            matches!(&result, Err(Error::InvalidInput(error)) if error.0.contains("precedes the purge")),
+            "{result:?}"
+        );
+        assert_eq!(admin.list_subscriptions().await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_foreign_or_malformed_subscription_fails_only_its_own_line_of_the_listing() {
+    let node = SecureNode::start(&["warehouse --allow own=read --allow slotdb_subscriptions=write"]).await;
+    let admin = node.connect("admin").await;
+    for (name, table) in [("accounting", "other"), ("warehouse", "own")] {
+        admin.open_subscription(name, [table], None).await.unwrap();
+    }
+    let rows = admin.transaction().put("own", 1, json!({})).put("slotdb_subscriptions", 7, json!({}));
+    assert!(rows.commit().await.unwrap().is_committed());
+    let statuses = node.connect("warehouse").await.list_subscriptions().await.unwrap();
+    let states = statuses.iter().map(|status| (&status.name[..], status.lag_ms > Some(0), status.error.is_some()));
+    assert_eq!(Vec::from_iter(states), [("accounting", false, true), ("warehouse", true, false), ("(7)", false, true)]);
 }

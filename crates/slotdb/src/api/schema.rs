@@ -7,6 +7,7 @@ use slotdb_format::model::{Name, Operation, Query, QueryResult};
 use slotdb_format::writer_day::WriterDay;
 
 use super::polling::PollTimer;
+use super::subscriptions::CommittedChange;
 use super::{Database, convert_to_ms, create_mismatch_error};
 use crate::{
     Consistency, Error, IndexBuildInfo, IndexInfo, InvalidInput, Position, Result, RetentionStatus, TableInfo,
@@ -169,11 +170,16 @@ impl Database {
     /// overwritten up to it are erased once [`RetentionStatus::erased_position`] has reached it.
     /// It is invalid until an upgraded cluster has reached cluster version 5, and is refused while a mirror does not follow.
     /// It waits up to the timeout until every subscription has acknowledged its changes up to that position, and is
-    /// invalid otherwise.
+    /// invalid otherwise. It then moves the subscriptions there, and a failure after that is [`Error::OutcomeUnknown`].
     pub async fn start_purge(&self, position: Option<Position>) -> Result<Position> {
         self.check_purge(position).await?;
-        let position = self.advance_subscriptions(position).await?;
-        self.commit_purge(position, Operation::Purge { position }).await
+        self.require_current_mirror().await?;
+        let mut change = CommittedChange::default();
+        let result = async {
+            let position = self.advance_subscriptions(position, &mut change).await?;
+            self.commit_purge(position, Operation::Purge { position }).await
+        };
+        result.await.map_err(|error| change.convert_error(error))
     }
 
     /// As [`Self::start_purge`], although a subscription may then be unable to continue.

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use serde_json::{Value as Json, json};
-use slotdb::json::{JsonBound, JsonFilters, JsonKey, JsonValue, JsonVerdict, parse_value_fields, select_fields};
+use slotdb::json::{
+    JsonBound, JsonConflict, JsonFilters, JsonKey, JsonValue, JsonVerdict, parse_value_fields, select_fields,
+};
 use slotdb::{
-    Allocation, ChangeKind, Comparison, Database, Error, IndexDefinition, Key, KeyRange, Position,
+    Allocation, ChangeKind, Comparison, Database, DeclaredField, Error, IndexDefinition, Key, KeyRange, Position,
     ReadWriteTransaction, Result, Route, Row, Scan, TableChangeKind, TableOptions, Value, Verdict, WatchOptions,
     create_key_range,
 };
@@ -73,6 +75,25 @@ async fn execute_call(
         }
         "insert" => {
             database.insert(table, parse_key(&call["key"])?, parse_value(&call["value"])).await?.is_accepted().into()
+        }
+        "insert_with_schema" => {
+            let (typed_table, fields) = (format!("{table}_typed"), call["fields"].as_object().unwrap());
+            database.create_table(&typed_table, TableOptions::default()).await?;
+            let fields = fields.iter().map(|(path, name)| DeclaredField::parse(path, get_text(name)).unwrap());
+            database.set_schema(&typed_table, fields).await?;
+            database
+                .with_route(Route::Log)
+                .insert(&typed_table, parse_key(&call["key"])?, parse_value(&call["value"]))
+                .await?
+                .is_accepted()
+                .into()
+        }
+        "list_conflicts" => {
+            let conflicts = database.read_conflict_page(start, 1000).await?.conflicts.into_iter();
+            conflicts
+                .map(JsonConflict::from)
+                .map(|conflict| json!([conflict.key, format_value(&conflict.value.0)]))
+                .collect()
         }
         "get" => database
             .get(table, parse_key(&call["key"])?)
