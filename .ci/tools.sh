@@ -3,6 +3,8 @@
 
 target_directory="${CARGO_TARGET_DIR:-$PWD/target}"
 # shellcheck disable=SC2034
+format_5_commit=a85dfd4a110364c3353de5b78255972820c41fa6
+# shellcheck disable=SC2034
 format_4_commit=fad6f5ef3d814c7c86705ce5fe8a0fc4502a19f2
 # shellcheck disable=SC2034
 format_3_commit=c140838f15ccf9970ccb2f1dafc9d4a9ce1d4157

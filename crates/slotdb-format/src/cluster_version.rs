@@ -9,7 +9,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{FORMAT_VERSION, MAX_FORMAT_VERSION, decode_value, encode_value};
+use crate::codec::{FORMAT_VERSION, MAX_FORMAT_VERSION, SEGMENTS_VERSION, decode_value, encode_value};
 use crate::ids::KeyspaceId;
 use crate::log::{Batch, Effect, StateKey, StoredValue};
 use crate::model::Value;
@@ -28,7 +28,9 @@ pub enum ClusterVersion {
     /// No version is logged. Release 0.4.0 reads everything that is stored.
     #[default]
     V4,
+    /// Release 0.5.0 reads everything that is stored.
     V5,
+    V6,
 }
 
 impl ClusterVersion {
@@ -41,12 +43,22 @@ impl ClusterVersion {
         Ok(())
     }
 
-    pub const LATEST: Self = Self::V5;
+    pub const LATEST: Self = Self::V6;
+
+    /// The highest version that a node with the peer protocol `protocol_version` can follow.
+    pub const fn from_protocol_version(protocol_version: u32) -> Self {
+        match protocol_version {
+            ..=4 => Self::V4,
+            5 => Self::V5,
+            6.. => Self::V6,
+        }
+    }
 
     pub const fn to_number(self) -> u32 {
         match self {
             Self::V4 => 4,
             Self::V5 => 5,
+            Self::V6 => 6,
         }
     }
 
@@ -54,8 +66,9 @@ impl ClusterVersion {
     pub fn get_envelope_version(self) -> u16 {
         match self {
             Self::V4 => FORMAT_VERSION,
-            Self::V5 if is_planted(PlantedBug::KeepEnvelopeVersion) => FORMAT_VERSION,
-            Self::V5 => MAX_FORMAT_VERSION,
+            _ if is_planted(PlantedBug::KeepEnvelopeVersion) => FORMAT_VERSION,
+            Self::V5 => SEGMENTS_VERSION,
+            Self::V6 => MAX_FORMAT_VERSION,
         }
     }
 

@@ -18,8 +18,10 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const FORMAT_VERSION: u16 = 3;
 /// The version of a checkpoint whose tables may have hashed keys, which a release without it would misread.
 pub const HASHED_KEYS_VERSION: u16 = 4;
-/// The version of the slots and checkpoints of a database at cluster version 5. This release reads all earlier ones.
-pub const MAX_FORMAT_VERSION: u16 = 5;
+/// The version of segments and witnesses, and of the slots and checkpoints of a database at cluster version 5.
+pub const SEGMENTS_VERSION: u16 = 5;
+/// The version of the slots and checkpoints of a database at cluster version 6. This release reads all earlier ones.
+pub const MAX_FORMAT_VERSION: u16 = 6;
 
 const MAGIC: &[u8; 4] = b"SLDB";
 const PREFIX_BYTES: usize = 11;

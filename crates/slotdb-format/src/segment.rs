@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::block::Extent;
-use crate::codec::{DecodeError, MAX_FORMAT_VERSION, ObjectKind, encode_object_of_version};
+use crate::codec::{DecodeError, ObjectKind, SEGMENTS_VERSION, encode_object_of_version};
 use crate::ids::NodeId;
 use crate::model::Value;
 use crate::section::{Compressor, create_extent, decode_section};
@@ -114,7 +114,7 @@ impl ValueReference {
 
 /// The object that holds `values`, and the location of each. The locations of values that are not empty ascend.
 pub fn encode_segment(values: &[Value]) -> (Bytes, Vec<ValueLocation>) {
-    let mut object = encode_object_of_version(ObjectKind::Segment, MAX_FORMAT_VERSION, &()).to_vec();
+    let mut object = encode_object_of_version(ObjectKind::Segment, SEGMENTS_VERSION, &()).to_vec();
     object.reserve(values.iter().map(|value| value.as_bytes().len()).sum());
     let (mut compressor, mut block) = (Compressor::default(), Vec::with_capacity(2 * BLOCK_BYTES));
     let (mut locations, mut first_index) = (Vec::with_capacity(values.len()), 0);

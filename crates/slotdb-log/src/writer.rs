@@ -265,6 +265,10 @@ impl LogWriter {
         assert!(self.may_start_mirror_slot(), "epoch {:?} may start no slot", self.epoch.id);
         let mut batches = self.tracker.select_repeats(now, &self.stream);
         for original in originals {
+            if self.cluster_version < ClusterVersion::LATEST {
+                let raise = ClusterVersion::find_in_batch(&original.batch);
+                self.cluster_version = raise.into_iter().fold(self.cluster_version, Ord::max);
+            }
             batches.push(self.tracker.append_batch(now, original.reseal(self.epoch.id, self.get_written_head())));
         }
         self.tracker.record_slot(self.stream.get_next_slot(), &batches);

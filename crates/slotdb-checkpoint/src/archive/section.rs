@@ -95,7 +95,9 @@ mod tests {
     #[test]
     fn block_with_a_raise_has_the_raised_version() {
         let epoch_id = EpochId { claim_slot: SlotNumber(0), node_id: NodeId(1) };
-        for (effects, expected) in [(Vec::new(), 3), (vec![ClusterVersion::V5.to_effect()], 5)] {
+        for (effects, expected) in
+            [(Vec::new(), 3), (vec![ClusterVersion::V5.to_effect()], 5), (vec![ClusterVersion::V6.to_effect()], 6)]
+        {
             let batch =
                 SealedBatch::seal(epoch_id, LogHead::default(), Timestamp(1), vec![Entry { origin: None, effects }]);
             assert_eq!(get_format_version(&encode_block(&[(&batch).into()])), Ok(expected));

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::{
-    DecodeError, FORMAT_VERSION, HASHED_KEYS_VERSION, MAX_FORMAT_VERSION, ObjectKind, decode_object,
-    encode_object_of_version, get_format_version,
+    DecodeError, FORMAT_VERSION, HASHED_KEYS_VERSION, ObjectKind, decode_object, encode_object_of_version,
+    get_format_version,
 };
 use slotdb_format::ids::{CheckpointNumber, SlotNumber};
 use slotdb_format::log::{Floor, LogCursor, LogHead, LogPoint};
@@ -39,9 +39,10 @@ pub struct CheckpointRecord {
 
 impl CheckpointRecord {
     pub fn encode(&self) -> Bytes {
-        if self.catalog.get_cluster_version() >= ClusterVersion::V5 {
+        let cluster_version = self.catalog.get_cluster_version();
+        if cluster_version >= ClusterVersion::V5 {
             let body = (self, self.engine.next_due_at, self.engine.has_hashed_keys, self.catalog.get_extension());
-            return encode_object_of_version(ObjectKind::Checkpoint, MAX_FORMAT_VERSION, &body);
+            return encode_object_of_version(ObjectKind::Checkpoint, cluster_version.to_number() as u16, &body);
         }
         let version = if self.engine.has_hashed_keys { HASHED_KEYS_VERSION } else { FORMAT_VERSION };
         encode_object_of_version(ObjectKind::Checkpoint, version, &(self, self.engine.next_due_at))

@@ -30,7 +30,7 @@ fn hashed_keys_keep_their_effect_in_the_fixture_and_in_its_copy() {
 
 /// `write_format_4_release.py` has the history of the fixture. Its second purge is at position 17.
 #[test]
-fn database_of_release_0_4_0_opens_whole_and_rises_to_version_5() {
+fn database_of_release_0_4_0_opens_whole_and_rises_to_the_latest_version() {
     let store = Store::start();
     let directory = get_fixture_directory(HASHED_KEYS_VERSION).with_file_name("format-4-release/live");
     store.upload_directory(&directory, &directory);
@@ -42,7 +42,7 @@ fn database_of_release_0_4_0_opens_whole_and_rises_to_version_5() {
     };
     assert_eq!(list_versions("checkpoints").last(), Some(&HASHED_KEYS_VERSION));
     let mut node = store.start_node(LIVE, "100");
-    wait_until("a checkpoint has version 5", || list_versions("checkpoints").contains(&MAX_FORMAT_VERSION));
+    wait_until("a checkpoint has the latest version", || list_versions("checkpoints").contains(&MAX_FORMAT_VERSION));
     node.run_client(&["purge", "--before-position", "17"]).expect_error("start a purge at a later position");
     run_client(&node, &["purge"]);
     node.stop(Signal::KILL);

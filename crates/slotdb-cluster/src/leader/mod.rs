@@ -152,10 +152,10 @@ impl Leader {
         self.epoch.log.get_cluster_version()
     }
 
-    /// Logs the latest version. The leader must be active.
-    pub fn raise_cluster_version(&mut self) {
-        self.epoch.log.raise_cluster_version(ClusterVersion::LATEST);
-        self.scheduler.raise_cluster_version(ClusterVersion::LATEST);
+    /// Logs `version`. The leader must be active.
+    pub fn raise_cluster_version(&mut self, version: ClusterVersion) {
+        self.epoch.log.raise_cluster_version(version);
+        self.scheduler.raise_cluster_version(version);
     }
 
     /// Logs `setting` if every insert that an earlier leader has confirmed is sequenced. Returns whether it has.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::ConnectionId;
 use slotdb_format::model::{InvalidInput, Route};
 use slotdb_format::store::StoreResponse;
@@ -95,7 +96,9 @@ impl Node {
                 self.handle_peer_message(instant, link, message)
             }
             // After a raise, the other node stops at its next read of the log.
-            Input::PeerClosed { cause: CloseCause::OlderRelease, .. } if !self.is_version_raised() => {
+            Input::PeerClosed { cause: CloseCause::OlderRelease, .. }
+                if self.get_raised_version() == ClusterVersion::V4 =>
+            {
                 return Err(LogError::OlderRelease);
             }
             Input::PeerClosed { link, cause } => {

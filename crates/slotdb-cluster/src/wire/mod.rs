@@ -1,8 +1,8 @@
 //! Messages between nodes. A node opens a link to each node that may be the leader and pings it.
 //! None of them decides what commits; losing one only costs time.
 //!
-//! The types here are protocol version 5. [`v4`] translates them for a link to a node of release 0.4.0. A new message is
-//! a variant at the end of [`PeerMessage`], which that adapter drops, so send it only at cluster version 5.
+//! The types here are protocol versions 5 and 6. [`v4`] translates them for a link to a node of release 0.4.0. A new message is
+//! a variant at the end of [`PeerMessage`], which that adapter drops, so send it only at the cluster version that adds it.
 
 pub mod requests;
 pub mod v4;

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{DecodeError, MAX_FORMAT_VERSION, ObjectKind, decode_object, encode_object_of_version};
+use crate::codec::{DecodeError, ObjectKind, SEGMENTS_VERSION, decode_object, encode_object_of_version};
 use crate::ids::{DatabaseId, Position};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +61,7 @@ impl Witness {
     }
 
     pub fn encode(&self) -> Bytes {
-        encode_object_of_version(ObjectKind::Witness, MAX_FORMAT_VERSION, self)
+        encode_object_of_version(ObjectKind::Witness, SEGMENTS_VERSION, self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {

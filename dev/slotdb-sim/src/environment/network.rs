@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use slotdb_cluster::wire::PeerMessage;
 use slotdb_cluster::wire::requests::{PeerRequest, PeerResult};
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientRequest, ClientResponse};
 
@@ -58,8 +59,8 @@ pub struct Network {
     path_delays: BTreeMap<(Host, Host), Duration>,
     /// The result that the requests of a node to other nodes get instead of their own. `Ok` is only for store requests.
     pub forced_results: BTreeMap<Host, PeerResult>,
-    /// The nodes whose latest process stands for release 0.4.0.
-    pub outdated_hosts: BTreeSet<Host>,
+    /// The highest version of each node's latest process.
+    pub host_versions: BTreeMap<Host, ClusterVersion>,
 }
 
 impl Network {
@@ -79,7 +80,13 @@ impl Network {
 
     /// Whether the connection of `socket_id` has peer protocol 4.
     pub fn is_outdated(&self, socket_id: SocketId) -> bool {
-        [socket_id, socket_id.get_remote()].iter().any(|end| self.outdated_hosts.contains(&self.get_host(*end)))
+        self.get_link_version(socket_id) == ClusterVersion::V4
+    }
+
+    /// The highest version that both ends of the connection of `socket_id` speak.
+    pub fn get_link_version(&self, socket_id: SocketId) -> ClusterVersion {
+        let versions = [socket_id, socket_id.get_remote()].map(|end| self.host_versions.get(&self.get_host(end)));
+        versions.into_iter().flatten().copied().fold(ClusterVersion::LATEST, Ord::min)
     }
 
     pub fn send_packet(&mut self, source: SocketId, packet: Packet, arrival_time: Instant) {

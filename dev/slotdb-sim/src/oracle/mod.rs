@@ -317,8 +317,10 @@ impl Oracle {
             if let (None, [effect]) = (&entry.origin, &entry.effects[..]) {
                 self.evaluator.next_mirror_revision += u64::from(slotdb_txn::decode_mirror_effect(effect).is_some());
             }
-            if entry.effects == [ClusterVersion::LATEST.to_effect()] {
-                self.evaluator.cluster_version = ClusterVersion::LATEST;
+            for version in [ClusterVersion::V5, ClusterVersion::V6] {
+                if entry.effects == [version.to_effect()] {
+                    self.evaluator.cluster_version = version;
+                }
             }
             entry.origin.iter().try_for_each(|origin| self.apply_origin(position, origin, entry.effects.is_empty()))?;
             self.evaluator.schemas.apply_effects(&entry.effects, &self.evaluator.tables)?;

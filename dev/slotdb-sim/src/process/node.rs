@@ -152,7 +152,7 @@ impl Machine {
     pub fn control_node(&mut self, control: NodeControl, context: &mut Context) -> Option<ControlStatus> {
         let process = self.process.as_mut().filter(|_| context.environment.get_time() >= self.inactive_until)?;
         let status =
-            process.node.as_mut().filter(|_| process.max_version == ClusterVersion::LATEST)?.handle_control(control);
+            process.node.as_mut().filter(|_| process.max_version >= ClusterVersion::V5)?.handle_control(control);
         self.schedule_work(context);
         status.ok()
     }
@@ -191,9 +191,9 @@ impl Machine {
                 };
                 process.endpoints.insert(socket_id, endpoint);
                 environment.send_packet(socket_id, Packet::Accepted);
-                match endpoint {
-                    Endpoint::Peer(link) if environment.network.is_outdated(socket_id) => {
-                        Input::PeerAccepted { link, protocol_version: ClusterVersion::V4.to_number() }
+                match (endpoint, environment.network.get_link_version(socket_id)) {
+                    (Endpoint::Peer(link), version) if version < ClusterVersion::LATEST => {
+                        Input::PeerAccepted { link, protocol_version: version.to_number() }
                     }
                     _ => return,
                 }
@@ -239,7 +239,7 @@ impl Machine {
             && get_format_version(&object.bytes)
                 .is_ok_and(|version| u32::from(version) > process.max_version.to_number())
         {
-            // Release 0.4.0 stops at this object, and its operator then upgrades it.
+            // An earlier release stops at this object, and its operator then upgrades it.
             self.set_max_cluster_version(ClusterVersion::LATEST);
             return self.kill_process(Duration::from_millis(200), true, context);
         }
@@ -306,10 +306,7 @@ impl Machine {
     fn resume_process(&mut self, context: &mut Context) {
         let environment = &mut context.environment;
         let process = self.process.get_or_insert_with(|| Process::new(&self.settings, &mut environment.random));
-        match process.max_version < ClusterVersion::LATEST {
-            true => environment.network.outdated_hosts.insert(Host::Node(self.index)),
-            false => environment.network.outdated_hosts.remove(&Host::Node(self.index)),
-        };
+        environment.network.host_versions.insert(Host::Node(self.index), process.max_version);
         for (number, result) in process.unread_results.drain(..) {
             environment.repeat_result(StoreCallId { node_index: self.index, number }, result);
         }

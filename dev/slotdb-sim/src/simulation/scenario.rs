@@ -9,6 +9,7 @@ use std::time::Duration;
 use slotdb_checkpoint::{ArchiveConfig, JobConfig, Retention};
 use slotdb_client::ClientLimits;
 use slotdb_cluster::NodeTuning;
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_log::SlotPolicy;
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_txn::scheduler::SchedulerLimits;
@@ -50,7 +51,11 @@ impl Scenario {
             5..9 => scenario.add_mixed_segments(),
             _ => scenario,
         };
-        if seed % 17 == 5 { scenario.add_upgrade() } else { scenario }
+        match seed % 17 {
+            5 => scenario.add_upgrade(ClusterVersion::V4),
+            _ if seed % 34 == 11 => scenario.add_upgrade(ClusterVersion::V5),
+            _ => scenario,
+        }
     }
 
     /// The scenario of `seed` without zonal buckets.
