@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use slotdb_checkpoint::Retention;
+use slotdb_cluster::wire::requests::PeerResponse;
 use slotdb_cluster::wire::requests::{PeerError, PeerResponse};
 use slotdb_cluster::wire::v4;
 use slotdb_cluster::{CloseCause, Input, Node, NodeConfig, NodeTuning, Output, PeerLink, ReadOutcome};
@@ -14,6 +15,7 @@ use slotdb_format::ids::{ConnectionId, NodeId};
 use slotdb_format::legacy::clock::LegacyClock;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, StoreRequest};
+use slotdb_format::store_proxy::{ProxyResponse, ProxyResult};
 use slotdb_format::stored::lease::decode_renewed_at;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::{ClientResponse, ControlStatus, NodeControl, NodeRole, NodeStatus};
@@ -174,6 +176,12 @@ impl Machine {
     }
 
     pub fn handle_packet(&mut self, socket_id: SocketId, packet: Packet, context: &mut Context) {
+        if let Packet::PeerResponse(response) = &packet
+            && let Ok(PeerResponse::Store(ProxyResponse { result: ProxyResult::Found(_, bytes), .. })) = &**response
+            && self.process.as_ref().is_some_and(|process| process.is_newer_format(bytes))
+        {
+            return self.stop_for_upgrade(context);
+        }
         let environment = &mut context.environment;
         let mut process = self.process.as_mut().filter(|process| process.node.is_some());
         let packet = match &mut process {
@@ -228,6 +236,12 @@ impl Machine {
         self.handle_input(input, context);
     }
 
+    /// An earlier release stops at an object of a newer format, and its operator then upgrades it.
+    fn stop_for_upgrade(&mut self, context: &mut Context) {
+        self.set_max_cluster_version(ClusterVersion::LATEST);
+        self.kill_process(Duration::from_millis(200), true, context);
+    }
+
     pub fn handle_command_result(&mut self, call_number: u64, result: CommandResult, context: &mut Context) {
         let Some(process) = &mut self.process else { return };
         if context.environment.get_time() < self.inactive_until {
@@ -235,13 +249,9 @@ impl Machine {
         }
         if let CommandResult::Read(Some(object)) = &result
             && process.waiters.contains_key(&call_number)
-            && process.max_version < ClusterVersion::LATEST
-            && get_format_version(&object.bytes)
-                .is_ok_and(|version| u32::from(version) > process.max_version.to_number())
+            && process.is_newer_format(&object.bytes)
         {
-            // An earlier release stops at this object, and its operator then upgrades it.
-            self.set_max_cluster_version(ClusterVersion::LATEST);
-            return self.kill_process(Duration::from_millis(200), true, context);
+            return self.stop_for_upgrade(context);
         }
         let date = context.environment.store.response_dates.remove(&(self.index, call_number));
         let Some(sender) = process.waiters.remove(&call_number) else { return };
@@ -511,6 +521,11 @@ impl Machine {
 }
 
 impl Process {
+    fn is_newer_format(&self, object: &[u8]) -> bool {
+        self.max_version < ClusterVersion::LATEST
+            && get_format_version(object).is_ok_and(|version| u32::from(version) > self.max_version.to_number())
+    }
+
     fn new(settings: &NodeSettings, random: &mut Random) -> Self {
         Self {
             node: None,
