@@ -56,7 +56,8 @@ use slotdb_format::codec::get_encoded_size;
 use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, Sequence};
 use slotdb_format::limits::{DEFAULT_TIMEOUT, MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS};
 use slotdb_format::model::{
-    Consistency, Intent, InvalidInput, Operation, Query, ReadRequest, ReadTimeouts, Route, Submission, Transaction,
+    Consistency, Intent, InvalidInput, Operation, OwnInserts, Query, ReadRequest, ReadTimeouts, Route, Submission,
+    Transaction,
 };
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientRequest, DenialCode, WriteLimit, get_timeout_ms};
@@ -166,7 +167,7 @@ impl Client {
             matches!(&body, Body::Write(write) if self.unfolded.is_too_large_to_attach(write.newest_unfolded));
         let is_held_read = match &body {
             Body::Read { request, selects_unfolded: true }
-                if !matches!(request.consistency, Consistency::Local | Consistency::Stale) =>
+                if request.consistency.get_rules().own_inserts == OwnInserts::AwaitFold =>
             {
                 self.unfolded.hold_read(self.next_request_id, &request.query, request.consistency)
             }
@@ -326,6 +327,11 @@ impl Client {
             return Some((connection_id, message));
         }
         let request_id = self.pending.send_queue.find_sendable(now, self.limits.max_in_flight_requests);
+        let request = request_id.and_then(|request_id| self.pending.get_mut(request_id));
+        let is_read = request.is_some_and(|request| matches!(request.body, Body::Read { .. }));
+        if let Some(report) = self.link.poll_clock_report(now, connection_id, is_read) {
+            return Some((connection_id, report));
+        }
         let request_id =
             self.coalescer.admit_request(now, request_id, self.pending.send_queue.get_in_flight_count())?;
         self.pending.mark_sent(now, request_id);
@@ -410,8 +416,7 @@ impl Client {
             }
             Request::Resolve(id) | Request::ResolveKeyed(id) => create_write(create_abort(id), Route::Log),
             Request::Read { query, consistency, min_position, unfolded } => {
-                let selects_unfolded =
-                    unfolded.is_none() && !matches!(consistency, Consistency::AtPosition(_) | Consistency::AtTime(_));
+                let selects_unfolded = unfolded.is_none() && consistency.get_rules().own_inserts != OwnInserts::Omit;
                 let (unfolded, timeouts) = (unfolded.unwrap_or_default(), ReadTimeouts::default());
                 let request = ReadRequest { query, consistency, min_position, unfolded, timeouts };
                 request.validate()?;
@@ -484,7 +489,7 @@ impl Client {
                 request.min_position = request.min_position.max(self.last_position);
                 request.timeouts = read_timeouts;
                 let mut attached_bytes = 0;
-                if *selects_unfolded && matches!(request.consistency, Consistency::Local | Consistency::Stale) {
+                if *selects_unfolded && request.consistency.get_rules().own_inserts == OwnInserts::Merge {
                     request.unfolded = self.unfolded.select_for_read(&request.query);
                     attached_bytes = get_encoded_size(&request.unfolded);
                 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use slotdb_format::ids::ConnectionId;
 use slotdb_format::retry::get_retry_delay;
 use slotdb_format::time::Instant;
-use slotdb_format::wire::ClientRequest;
+use slotdb_format::wire::{CLOCK_REPORT_INTERVAL, ClientRequest};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::liveness::Liveness;
@@ -37,6 +37,8 @@ pub(super) struct Link {
     /// Whether the open connection has carried [`ClientRequest::Subscribe`].
     is_subscribed: bool,
     pub discovers_nodes: bool,
+    /// The connection and the time of the last [`ClientRequest::ReportClock`].
+    last_clock_report: Option<(ConnectionId, Instant)>,
     /// Whether the open connection has carried [`ClientRequest::WatchNodes`].
     is_watching_nodes: bool,
     /// `Some` while the open connection leads to a learned node.
@@ -101,6 +103,7 @@ impl Link {
             state: State::Closed { backoff_end: Instant::default() },
             is_subscribed: false,
             discovers_nodes: false,
+            last_clock_report: None,
             is_watching_nodes: false,
             learned_address: None,
             learned_count: 0,
@@ -187,6 +190,21 @@ impl Link {
             return Some(ClientRequest::WatchNodes);
         }
         self.get_liveness()?.take_queued_ping().then_some(ClientRequest::Ping)
+    }
+
+    /// The message that must precede the next request on `connection_id`, if any. After the first, only reads need one.
+    pub fn poll_clock_report(
+        &mut self,
+        now: Instant,
+        connection_id: ConnectionId,
+        is_read: bool,
+    ) -> Option<ClientRequest> {
+        self.last_clock_report
+            .take_if(|(id, time)| *id != connection_id || is_read && now - *time > CLOCK_REPORT_INTERVAL);
+        self.last_clock_report.is_none().then(|| {
+            self.last_clock_report = Some((connection_id, now));
+            ClientRequest::ReportClock(now)
+        })
     }
 
     pub fn allocate_connection_id(&mut self) -> ConnectionId {

@@ -29,6 +29,7 @@ pub use node::Node;
 pub use node::config::{NodeConfig, NodeTuning};
 pub use node::io::{CloseCause, Input, OperationId, Output, PeerLink};
 pub use node::older_format::OlderFormat;
+pub use reads::client_clock::ClientClock;
 pub use reads::read_job::{ReadJob, ReadOutcome, ReadRetry};
 pub use reads::read_view::{LocalSnapshot, ReadView};
 pub use reads::verdict_job::{RepeatedVerdict, VerdictJob};

@@ -33,8 +33,7 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub async fn open(nodes: Arc<Nodes>, consistency: Consistency) -> Result<Self> {
-        // A `Strong` position is current only for what the query read.
-        let consistency = if consistency == Consistency::Strong { Consistency::StrongSnapshot } else { consistency };
+        let consistency = consistency.get_rules().snapshot_consistency;
         let response = nodes.database.with_consistency(consistency).query(Query::Tables).await?;
         let QueryResult::Tables(tables) = response.result else {
             return Err(ErrorKind::Protocol.with_message("the node did not respond with a list of tables"));

@@ -93,7 +93,9 @@ impl Scenario {
 
     fn take_messages(&mut self) -> Vec<ClientRequest> {
         let messages = std::iter::from_fn(|| self.client.poll_transmit(self.now)).map(|(_, message)| message);
-        messages.filter(|message| !matches!(message, ClientRequest::Subscribe { .. })).collect()
+        messages
+            .filter(|message| !matches!(message, ClientRequest::Subscribe { .. } | ClientRequest::ReportClock(_)))
+            .collect()
     }
 
     fn take_submissions(&mut self) -> Vec<(Arc<Submission>, Route)> {

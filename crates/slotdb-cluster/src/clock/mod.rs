@@ -176,6 +176,16 @@ impl LogClock {
         self.unlogged.as_mut()?.poll_time_lags_write(now, leader_time)
     }
 
+    /// A GET of the lease if one is due at cluster version 4, for a node that has applied the whole log.
+    pub fn poll_lease_check(&mut self, now: Instant) -> Option<StoreRequest> {
+        self.unlogged.as_mut()?.poll_lease_read(now, self.head.0)
+    }
+
+    pub fn handle_lease_check(&mut self, response: &StoreResponse, own_node_id: NodeId) {
+        let latest_time = self.get_latest_time();
+        self.unlogged.iter_mut().for_each(|clock| clock.check_lease(response, own_node_id, latest_time));
+    }
+
     pub fn handle_time_lags_response(&mut self, tag: TimeLagsTag, response: &StoreResponse) {
         if let Some(clock) = &mut self.unlogged {
             clock.handle_time_lags_response(tag, response);
@@ -302,8 +312,10 @@ impl LogClock {
 
     fn anchor_estimate(&mut self, end: Timestamp, is_leader: bool) {
         let latest_time = self.get_latest_time();
-        if let Some(clock) = self.unlogged.as_mut().filter(|_| !self.is_anchored) {
-            clock.discard_lease(end, latest_time, is_leader);
+        match &mut self.unlogged {
+            Some(clock) if is_leader => clock.discard_lease(end, latest_time, true),
+            Some(clock) if !self.is_anchored => clock.follow_leader(end, latest_time),
+            _ => {}
         }
         (self.is_anchored, self.lease) = (true, None);
     }

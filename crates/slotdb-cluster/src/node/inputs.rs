@@ -41,6 +41,9 @@ impl Node {
                 &mut self.effects,
             ),
             Input::ClientClosed(connection_id) => self.handle_client_closed(connection_id),
+            Input::SuspectedPause { connection_id, duration } => {
+                self.reads.suspected_pauses.add_pause(connection_id, instant, duration)
+            }
             Input::Mirror(_) => unreachable!("`handle_mirror_input` takes it"),
             Input::PeerAccepted { link, protocol_version } => self.peer_versions.record_link(link, protocol_version),
             // Without an answer, the other node closes the link after its timeout.
@@ -170,6 +173,7 @@ impl Node {
             }
             ClientRequest::ZonalStatus { .. }
             | ClientRequest::Statistics { .. }
+            | ClientRequest::ReportClock(_)
             | ClientRequest::SetApplicationName(_) => {
                 unreachable!("the driver answers it")
             }
@@ -258,6 +262,7 @@ impl Node {
                 self.ingress.handle_reserved_put(request_number, &response)
             }
             (Operation::TimeLags(tag), _) => self.clock.handle_time_lags_response(tag, &response),
+            (Operation::CheckLease, _) => self.clock.handle_lease_check(&response, self.config.node_id),
             (Operation::Retire(tag), _) => {
                 self.ingress.retirements.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }

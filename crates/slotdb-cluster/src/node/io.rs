@@ -58,6 +58,11 @@ pub enum Input {
         submissions: Vec<ReceivedSubmission>,
     },
     ClientClosed(ConnectionId),
+    /// See [`crate::ClientClock::record_report`].
+    SuspectedPause {
+        connection_id: ConnectionId,
+        duration: std::time::Duration,
+    },
     /// Precedes the first message of an inbound link.
     PeerAccepted {
         link: PeerLink,

@@ -166,7 +166,7 @@ impl Node {
     }
 
     fn create_read_view(&self) -> Option<ReadView> {
-        ReadView::new(&self.replica.state, self.replica.get_fresh_until(), &self.clock)
+        ReadView::new(&self.replica, &self.clock)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -281,6 +281,9 @@ impl Node {
         let is_sequencing = matches!(&self.role, Role::Leader(leader) if leader.is_sequencing());
         if let Some((tag, request)) = self.clock.poll_time_lags_write(instant, is_sequencing) {
             self.effects.start_store_request(Operation::TimeLags(tag), request);
+        }
+        if let Some(request) = self.replica.get_staleness(instant).and_then(|_| self.clock.poll_lease_check(instant)) {
+            self.effects.start_store_request(Operation::CheckLease, request);
         }
         let is_checkpointer = match &self.role {
             _ if let Some(follower) = &self.mirroring.follower => follower.is_checkpointer(instant),

@@ -19,6 +19,7 @@ pub(crate) enum Operation {
     LoadForIngress(IntentId),
     LoadWriterRecords,
     TimeLags(TimeLagsTag),
+    CheckLease,
     Lease(LeaseTag),
     Lead(LeaderTag),
     MirrorLease(LeaseTag),

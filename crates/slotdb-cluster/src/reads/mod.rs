@@ -8,8 +8,10 @@
 //! Log time advances only with commits. A read as of a time that the log has not passed, or one that
 //! has found a row overdue for expiry, therefore asks the leader for a commit and waits for it.
 //!
-//! A purge does not wait for a node that is paused or cut off, so a read of the past needs a state that would show it.
+//! A purge does not wait for a node that is paused or cut off, so a read of the past, or a `Stale` one, needs a state
+//! that would show it.
 
+pub(crate) mod client_clock;
 pub(crate) mod purge_check;
 pub(crate) mod read_job;
 pub(crate) mod read_view;
@@ -21,7 +23,9 @@ use std::time::Duration;
 use slotdb_format::ids::{ConnectionId, KeyspaceId, Position, RequestId};
 use slotdb_format::limits::MAX_WATCH_WAIT;
 use slotdb_format::log::{EpochMode, LogHead};
-use slotdb_format::model::{Consistency, InvalidInput, Query, QueryResult, ReadRequest, ReadResponse, WrittenHead};
+use slotdb_format::model::{
+    Consistency, InvalidInput, Query, QueryResult, ReadRequest, ReadResponse, Recency, WrittenHead,
+};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::stored::clock_log::ReadTimeError;
 use slotdb_format::time::{Instant, Timestamp};
@@ -33,6 +37,7 @@ use super::replica::Replica;
 use super::{Output, ReadJob, ReadRetry};
 use crate::ingress::pacing::scale_to_commit_latency;
 use crate::node::effects::Effects;
+use crate::reads::client_clock::SuspectedPauses;
 use crate::reads::purge_check::PurgeCheck;
 use crate::reads::read_view::is_index_rebuilding;
 use crate::watches::WatchStream;
@@ -66,6 +71,7 @@ pub(super) struct Reads {
     /// When `waiting` was last examined, and the position then. `None` forces a scan.
     last_scan: Option<(Instant, Position)>,
     watches: WatchPublisher,
+    pub suspected_pauses: SuspectedPauses,
     /// The latest log time that is due and that a read waits for, until the leader is told.
     awaited_time: Option<Timestamp>,
     advance_requested_at: Instant,
@@ -87,16 +93,19 @@ impl Reads {
         effects: &mut Effects,
     ) {
         effects.counters.read_count += 1;
-        let needs_barrier = match (request.query.get_watch_position(), request.consistency) {
+        let distrusts_clock = self.suspected_pauses.may_exceed_staleness(connection_id, now, replica);
+        let needs_barrier = match (request.query.get_watch_position(), request.consistency.get_rules().recency) {
+            _ if distrusts_clock => true,
             // The barrier shows whether this node is behind, or `after` is a position of another database.
             (Some(after), _) => is_watch_ahead(&request.query, after, &replica.state),
-            (_, Consistency::Strong | Consistency::StrongSnapshot | Consistency::StrongPage) => {
+            (_, Recency::Barrier) => {
                 !(is_planted(PlantedBug::StrongReadTrustsLease) && replica.get_staleness(now).is_some())
             }
-            (_, Consistency::Local | Consistency::Stale | Consistency::AtPosition(_) | Consistency::AtTime(_)) => false,
+            (_, Recency::Bounded | Recency::Unpurged) => false,
         };
         let read = ReadRetry {
             needs_barrier,
+            distrusts_clock,
             stream: window_bytes.map(|bytes| WatchStream { window_bytes: bytes as usize, is_live: false }),
             ..ReadRetry::new(connection_id, request_id, request, (now, clock.get_time(now)))
         };
@@ -192,6 +201,7 @@ impl Reads {
     /// The next scan discards the waiting reads of `connection_id`, which no longer count against any budget.
     pub fn handle_closed(&mut self, connection_id: ConnectionId) {
         self.watches.requests.closed.push((connection_id, None));
+        self.suspected_pauses.remove_connection(connection_id);
         if !self.waiting.is_empty() {
             self.closed_connections.insert(connection_id);
         }
@@ -351,7 +361,13 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, replica: &Rep
     let (state, request) = (&replica.state, &read.request);
     // On a slow store every proof is older than the staleness bound when it arrives, but a later one covers the read.
     let is_fresh = replica.get_fresh_until().is_some_and(|fresh_until| read.received_at <= fresh_until);
-    let check_purge = |position| replica.check_past_read(position, read.received_at, clock.get_time(now));
+    if read.distrusts_clock && (read.needs_barrier || state.get_position() < request.min_position) {
+        return Plan::Wait(if read.needs_barrier { STALE } else { BEHIND });
+    }
+    let check_purge = |position| match read.distrusts_clock {
+        true => replica.check_purge(position, read.received_at, clock.get_time(now)),
+        false => replica.check_past_read(position, read.received_at, clock.get_time(now)),
+    };
     let plan_at = |position: Option<Position>| match check_purge(position.unwrap_or_default()) {
         PurgeCheck::Unknown => Plan::Wait(STALE),
         PurgeCheck::Requested => Plan::ReadHistory,
@@ -428,13 +444,13 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, replica: &Rep
             Plan::Wait("it has not read the object time-lags")
         }
         Consistency::AtTime(time) => plan_at(state.find_position_at(time)),
-        Consistency::Local if !is_fresh => Plan::Wait(STALE),
-        // The checkpoint from which a process starts may lack what its predecessor has served.
-        Consistency::Stale if replica.get_fresh_until().is_none() => Plan::Wait(STALE),
-        Consistency::Stale
-        | Consistency::Strong
-        | Consistency::StrongSnapshot
-        | Consistency::StrongPage
-        | Consistency::Local => Plan::Execute(state.get_snapshot()),
+        consistency => {
+            let is_recent = match consistency.get_rules().recency {
+                Recency::Barrier => true,
+                Recency::Bounded => is_fresh,
+                Recency::Unpurged => check_purge(state.get_position()) != PurgeCheck::Unknown,
+            };
+            if is_recent { Plan::Execute(state.get_snapshot()) } else { Plan::Wait(STALE) }
+        }
     }
 }

@@ -9,7 +9,7 @@ use slotdb_format::time::{Instant, Timestamp};
 use crate::replica::Replica;
 
 /// No purge finishes this soon after its entry, even with the staleness of a fresh state added.
-const MIN_PURGE_DURATION: Duration = Duration::from_secs(4);
+pub(super) const MIN_PURGE_DURATION: Duration = Duration::from_secs(4);
 
 /// Whether a finished purge, or the retention, may have given up a position.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, Position, RequestId};
 use slotdb_format::log::{Batch, LogHead};
-use slotdb_format::model::{Consistency, Query, QueryResult, ReadRequest, ReadResponse, WrittenHead};
+use slotdb_format::model::{Consistency, Query, QueryResult, ReadRequest, ReadResponse, Recency, WrittenHead};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::segment::SegmentError;
 use slotdb_format::time::{Instant, Timestamp};
@@ -31,6 +31,8 @@ pub struct ReadRetry {
     /// The read needs a state with at least this log time.
     pub(crate) min_time: Timestamp,
     pub(crate) needs_barrier: bool,
+    /// The node's clock may have missed a pause since the last proof, so only the barrier shows that the state is recent.
+    pub(crate) distrusts_clock: bool,
     /// The end of batches that others may already have seen. Except for `skipped_keys`, they write
     /// nothing that this read covers, but their log time could expire a row that it returns.
     pub(crate) skipped_head: Option<LogHead>,
@@ -67,6 +69,7 @@ impl ReadRetry {
             received_log_time,
             min_time,
             needs_barrier: false,
+            distrusts_clock: false,
             skipped_head: None,
             skipped_keys: None,
             written_heads: Vec::new(),
@@ -78,11 +81,7 @@ impl ReadRetry {
 
     /// Whether a row that expires at `expires_at` is too old for this read to return.
     fn is_overdue(&self, expires_at: Timestamp) -> bool {
-        let is_as_of = matches!(
-            self.request.consistency,
-            Consistency::AtPosition(_) | Consistency::AtTime(_) | Consistency::Stale
-        );
-        !is_as_of && expires_at <= self.get_overdue_time()
+        self.request.consistency.get_rules().recency != Recency::Unpurged && expires_at <= self.get_overdue_time()
     }
 
     pub(crate) fn get_overdue_time(&self) -> Timestamp {

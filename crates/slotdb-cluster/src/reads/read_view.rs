@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use slotdb_format::model::{Consistency, Query, ReadRequest};
 use slotdb_format::time::{Instant, Timestamp};
-use slotdb_txn::{Catalog, Snapshot, State};
+use slotdb_txn::{Catalog, Snapshot};
 
 use crate::clock::LogClock;
+use crate::replica::Replica;
 
 /// A snapshot that `local` reads may use until `fresh_until`, however far the node has moved on.
 #[derive(Clone, PartialEq, Eq)]
@@ -14,6 +15,7 @@ pub struct ReadView {
     pub(crate) snapshot: Snapshot,
     pub(crate) checkpoint_position: slotdb_format::ids::Position,
     catalog: Arc<Catalog>,
+    proof_time: Instant,
     fresh_until: Instant,
     /// The node's estimate of log time at `fresh_until`.
     log_time: Timestamp,
@@ -28,11 +30,19 @@ pub struct LocalSnapshot {
 }
 
 impl ReadView {
-    pub(crate) fn new(state: &State, fresh_until: Option<Instant>, clock: &LogClock) -> Option<Self> {
-        let fresh_until = fresh_until.filter(|_| !clock.is_provisional())?;
+    pub(crate) fn new(replica: &Replica, clock: &LogClock) -> Option<Self> {
+        let (state, proof_time) = (&replica.state, replica.get_proof_time()?);
+        let fresh_until = replica.get_fresh_until().filter(|_| !clock.is_provisional())?;
         let (snapshot, catalog) = (state.get_snapshot(), state.get_catalog().clone());
         let checkpoint_position = state.get_checkpoint().cursor.head.position;
-        Some(Self { fresh_until, snapshot, checkpoint_position, catalog, log_time: clock.get_time(fresh_until) })
+        Some(Self {
+            proof_time,
+            fresh_until,
+            snapshot,
+            checkpoint_position,
+            catalog,
+            log_time: clock.get_time(fresh_until),
+        })
     }
 
     pub fn get_position(&self) -> slotdb_format::ids::Position {
@@ -41,6 +51,10 @@ impl ReadView {
 
     pub fn get_catalog(&self) -> &Arc<Catalog> {
         &self.catalog
+    }
+
+    pub fn is_proved_after(&self, instant: Instant) -> bool {
+        self.proof_time > instant
     }
 
     pub fn is_fresh_at(&self, instant: Instant) -> bool {

@@ -263,9 +263,14 @@ impl Replica {
         self.current_at.map(|current_at| now - current_at)
     }
 
+    /// The last instant at which the state was known to have every entry that a client could have seen.
+    pub fn get_proof_time(&self) -> Option<Instant> {
+        self.limit_proof(self.current_at)
+    }
+
     /// Local reads may use the state until then.
     pub fn get_fresh_until(&self) -> Option<Instant> {
-        Some(self.limit_proof(self.current_at)? + self.tuning.max_staleness)
+        Some(self.get_proof_time()? + self.tuning.max_staleness)
     }
 
     /// A layer that was sealed after its checkpoint arrived is released only by the next one, which needs a write.

@@ -6,6 +6,7 @@ mod elections;
 mod folds;
 mod late_heartbeats;
 pub(crate) mod purges;
+mod read_rules;
 mod resends;
 mod resume_record;
 pub(crate) mod script;

@@ -1,5 +1,6 @@
 //! The data model that applications see: keys, values, transactions, verdicts and queries.
 
+mod consistency;
 mod decimal;
 mod declared_fields;
 mod error;
@@ -21,6 +22,7 @@ mod value;
 mod verdict;
 mod watch;
 
+pub use consistency::{Consistency, OwnInserts, ReadRules, Recency};
 pub use decimal::Decimal;
 pub use declared_fields::{DeclaredField, FieldType, PendingSchema, check_declared_fields, field_map};
 pub use error::InvalidInput;
@@ -32,8 +34,8 @@ pub use key::split_parts;
 pub use key::{Key, KeyPart, KeyPartRef, KeyRange};
 pub use mirror::{MirrorMode, MirrorSetting, MirrorStatus, PrimaryStatus};
 pub use query::{
-    Change, ChangeKind, ChangeSet, Conflict, Consistency, IndexBuildInfo, IndexInfo, Query, QueryResult, ReadRequest,
-    ReadResponse, ReadTimeouts, TableInfo, WrittenHead,
+    Change, ChangeKind, ChangeSet, Conflict, IndexBuildInfo, IndexInfo, Query, QueryResult, ReadRequest, ReadResponse,
+    ReadTimeouts, TableInfo, WrittenHead,
 };
 pub use retention::{DEFAULT_HISTORY_RETENTION_MS, RetentionStatus};
 pub use selection::{FieldFilter, RowSelector, ScanOutput, SelectedValue, Selection, select_fields};

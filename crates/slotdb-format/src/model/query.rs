@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Insert, Key, KeyRange, MutationResult, Name, RetentionStatus, Row, Selection, TableChangeSet, TableOptions, Value,
-    Verdict, WatchQuery,
+    Consistency, Insert, Key, KeyRange, MutationResult, Name, RetentionStatus, Row, Selection, TableChangeSet,
+    TableOptions, Value, Verdict, WatchQuery,
 };
 use crate::ids::{IntentId, Position};
 use crate::time::Timestamp;
@@ -37,26 +37,6 @@ impl Default for ReadTimeouts {
     fn default() -> Self {
         Self { total: Duration::MAX, catch_up: Duration::from_secs(1) }
     }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Consistency {
-    /// Linearizable.
-    #[default]
-    Strong,
-    /// The node's own state, if it was current within the last 300 ms.
-    Local,
-    AtPosition(Position),
-    /// The last position whose log time is at most this one.
-    AtTime(Timestamp),
-    /// As `Strong`, and the snapshot is current for every row, not only for those of the query, so
-    /// its position can be reused with `AtPosition`. It always waits for the batches in flight.
-    StrongSnapshot,
-    /// As `Strong`, for a scan whose caller wants only `limit` rows. A page with that many is current
-    /// for the keys that it covers, not for its `remaining` range, so it does not wait for writes there.
-    StrongPage,
-    /// The node's own state, whatever its age. A mirror's nodes serve no other current state.
-    Stale,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

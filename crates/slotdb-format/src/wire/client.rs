@@ -76,6 +76,9 @@ pub enum ClientRequest {
         request_id: RequestId,
         control: super::NodeControl,
     },
+    /// The client's monotonic clock, by which the node detects a pause that its own clock has missed. It has no
+    /// response, and needs [`super::CLOCK_REPORT_PROTOCOL_VERSION`].
+    ReportClock(crate::time::Instant),
 }
 
 /// A [`ClientRequest`] as a node receives it.

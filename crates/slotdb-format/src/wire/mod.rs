@@ -17,6 +17,7 @@ mod submission;
 pub mod v3;
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +51,11 @@ use crate::model::InvalidInput;
 const MAX_APPLICATION_NAME_BYTES: usize = 64;
 
 /// The highest version of a client's connection. Within a released version no message changes.
-pub const CLIENT_PROTOCOL_VERSION: u32 = 4;
+pub const CLIENT_PROTOCOL_VERSION: u32 = 5;
+/// The first version with [`ClientRequest::ReportClock`], which is all that it adds.
+pub const CLOCK_REPORT_PROTOCOL_VERSION: u32 = 5;
+/// A client reports its clock before a read if the last report on that connection is older than this.
+pub const CLOCK_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 /// The highest version of a link between two nodes.
 pub const PEER_PROTOCOL_VERSION: u32 = ClusterVersion::LATEST.to_number();
 /// The versions of release 0.4.0, which accepts no other and knows no [`HelloResponse::Negotiated`].

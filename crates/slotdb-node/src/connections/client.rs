@@ -12,9 +12,9 @@ use std::task::{self, Poll, ready};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use slotdb_cluster::{Input, ReadJob, ReceivedSubmission};
+use slotdb_cluster::{ClientClock, Input, ReadJob, ReceivedSubmission};
 use slotdb_format::ids::ConnectionId;
-use slotdb_format::model::{Consistency, InvalidInput, Query, ReadRequest};
+use slotdb_format::model::{InvalidInput, Query, ReadRequest, Recency};
 use slotdb_format::wire::v3::NodeAdapter;
 use slotdb_format::wire::{
     ClientRequest, ClientResponse, Refusal, RequestError, RequestFrame, decode_request_frame, get_write_cost,
@@ -104,6 +104,8 @@ pub async fn serve_client(
         access,
         filter,
         meter,
+        client_clock: ClientClock::default(),
+        pause_suspected_at: None,
         accepts_credit: false,
         is_subscribed: false,
         next_pong_at: None,
@@ -152,6 +154,9 @@ struct ClientConnection<'a> {
     filter: Option<Arc<NamedFilter>>,
     meter: RequestMeter,
     checker: SubmissionChecker,
+    client_clock: ClientClock,
+    /// Until the node has a later proof, no read is answered from its view.
+    pause_suspected_at: Option<slotdb_format::time::Instant>,
     accepts_credit: bool,
     is_subscribed: bool,
     /// Set while the input ends in an incomplete frame.
@@ -319,6 +324,13 @@ impl ClientConnection<'_> {
             ClientRequest::WatchNodes | ClientRequest::Control { .. } | ClientRequest::CloseWatch { .. } => {
                 return self.dispatch_request(request, frame_bytes);
             }
+            &ClientRequest::ReportClock(client_time) => {
+                let now = slotdb_store::read_monotonic_clock();
+                let Some(duration) = self.client_clock.record_report(now, client_time) else { return Ok(()) };
+                self.pause_suspected_at = Some(now);
+                return self
+                    .queue_input(Input::SuspectedPause { connection_id: self.connection_id, duration }, frame_bytes);
+            }
             ClientRequest::SetApplicationName(name) => {
                 validate_application_name(name)?;
                 self.meter.set_application_name(name);
@@ -375,7 +387,7 @@ impl ClientConnection<'_> {
         // In an older state, a name in the token's rights may belong to a table that was dropped before the grant.
         self.unconfirmed_grant_at.take_if(|granted_at| self.context.reads.was_fresh_at(*granted_at));
         let accepts_stale_state = request.query.get_watch_position().is_some()
-            || matches!(request.consistency, Consistency::AtPosition(_) | Consistency::AtTime(_));
+            || request.consistency.get_rules().recency == Recency::Unpurged;
         if accepts_stale_state && self.unconfirmed_grant_at.is_some() {
             let cause = "it has not caught up with the log since it loaded the token";
             return Err(Refusal::Unavailable(cause.to_owned()).into());
@@ -388,9 +400,11 @@ impl ClientConnection<'_> {
         if let (Some(filter), ClientRequest::Read { request_id, request }) = (&self.filter, &request) {
             filter.record_read(*request_id, request);
         }
+        self.pause_suspected_at.take_if(|suspected_at| self.context.reads.is_proved_after(*suspected_at));
         match request {
             ClientRequest::Read { request_id, request }
-                if let Some(snapshot) = self.context.reads.find_snapshot(&request) =>
+                if self.pause_suspected_at.is_none()
+                    && let Some(snapshot) = self.context.reads.find_snapshot(&request) =>
             {
                 let job = ReadJob::from_view(connection_id, request_id, request, snapshot);
                 let first_read_at = *self.first_read_at.get_or_insert_with(std::time::Instant::now);

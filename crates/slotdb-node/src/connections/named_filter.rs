@@ -16,9 +16,7 @@ use slotdb_cluster::RepeatedVerdict;
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId};
 use slotdb_format::log::Batch;
-use slotdb_format::model::{
-    Consistency, InvalidInput, Name, Outcome, Query, QueryResult, ReadRequest, ReadResponse, Verdict,
-};
+use slotdb_format::model::{InvalidInput, Name, Outcome, Query, QueryResult, ReadRequest, ReadResponse, Verdict};
 use slotdb_format::wire::{
     ClientResponse, Denial, DenialCode, EncodedResponse, Refusal, RequestError, decode_client_response,
 };
@@ -87,7 +85,7 @@ impl NamedFilter {
 
     /// Called once a read is admitted, and before it is dispatched.
     pub fn record_read(&self, request_id: RequestId, request: &ReadRequest) {
-        let is_past = matches!(request.consistency, Consistency::AtPosition(_) | Consistency::AtTime(_));
+        let is_past = request.consistency.get_rules().is_past;
         let read = match &request.query {
             Query::Get { keys } if is_past => {
                 let mut tables = Vec::from_iter(keys.iter().map(|(table, _)| table.clone()));

@@ -72,6 +72,10 @@ impl ReadExecutor {
         self.view.read().as_ref().is_some_and(|view| view.is_fresh_at(convert_from_std(instant)))
     }
 
+    pub fn is_proved_after(&self, instant: slotdb_format::time::Instant) -> bool {
+        self.view.read().as_ref().is_some_and(|view| view.is_proved_after(instant))
+    }
+
     /// As of every response that the node has produced, or later. `None` without a view.
     pub fn get_catalog(&self) -> Option<Arc<Catalog>> {
         self.view.read().as_ref().map(|view| view.get_catalog().clone())

@@ -17,7 +17,7 @@ use tokio::io::AsyncReadExt;
 
 use super::*;
 
-const HELLO: Hello =
+pub(super) const HELLO: Hello =
     Hello { protocol_version: CLIENT_PROTOCOL_VERSION, is_peer: false, database_id: None, token: None };
 
 pub(super) async fn open_connection(node: &NodeHandle) -> Connection {

@@ -59,7 +59,7 @@ impl View {
     }
 
     async fn read_page(&self) -> Result<Page> {
-        if let Consistency::AtPosition(_) | Consistency::AtTime(_) = self.consistency {
+        if self.consistency.get_rules().is_past {
             return Err(InvalidInput::new(
                 "a view has the present rows, but its handle reads at a position or time; use a scan",
             )

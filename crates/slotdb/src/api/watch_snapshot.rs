@@ -1,6 +1,6 @@
 //! The rows of a watch's ranges at one position, as the parts of its first change set.
 
-use slotdb_format::model::{Name, QueryResult, ReadResponse, Row, ScanOutput, WatchQuery};
+use slotdb_format::model::{Name, OwnInserts, QueryResult, ReadResponse, Row, ScanOutput, WatchQuery};
 
 use super::{Database, Pages, Scan, create_mismatch_error};
 use crate::{Consistency, KeyRange, Position, Result, TableChange, TableChangeKind, TableChangeSet};
@@ -16,15 +16,18 @@ pub(super) struct SnapshotReader {
 
 impl SnapshotReader {
     pub fn new(database: &Database, query: WatchQuery) -> Self {
-        // The position must be current for every range. An insert that is not in the log would later be a change too.
-        let (consistency, merges_unfolded) = match database.consistency {
-            Consistency::Strong | Consistency::StrongPage | Consistency::StrongSnapshot => {
-                (Consistency::StrongSnapshot, true)
-            }
-            consistency => (consistency, false),
+        Self { database: database.with_slow_pages(), query, range_index: 0, pages: None }
+    }
+
+    /// The position must be current for every range. An insert that is not in the log would later be a change too.
+    fn select_consistency(&mut self) {
+        let database = &mut self.database;
+        database.consistency = match (database.consistency, &self.query.ranges[..]) {
+            // The rules of a scan hold for all pages of its own range.
+            (Consistency::Local, [(table, _)]) if !database.sessions.has_unfolded_inserts(table) => Consistency::Local,
+            (consistency, _) => consistency.get_rules().snapshot_consistency,
         };
-        let database = Database { consistency, merges_unfolded, ..database.with_slow_pages() };
-        Self { database, query, range_index: 0, pages: None }
+        database.merges_unfolded = database.consistency.get_rules().own_inserts == OwnInserts::AwaitFold;
     }
 
     pub fn is_finished(&self) -> bool {
@@ -34,6 +37,9 @@ impl SnapshotReader {
     /// The next part, as a response to a watch from position 0. After an error or a dropped future, it is read again.
     pub async fn read_part(&mut self) -> Result<ReadResponse> {
         self.query.validate()?;
+        if self.pages.is_none() {
+            self.select_consistency();
+        }
         let (earlier_ranges, [(table, range), ..]) = self.query.ranges.split_at(self.range_index) else {
             return Err(create_mismatch_error());
         };

@@ -18,7 +18,10 @@ use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::model::InvalidInput;
 use slotdb_format::time::{Instant, MAX_TIMER_DURATION};
 use slotdb_format::wire::v3::ClientAdapter;
-use slotdb_format::wire::{ClientRequest, ClientResponse, UndecodedPage, decode_client_response, decompress_response};
+use slotdb_format::wire::{
+    CLOCK_REPORT_PROTOCOL_VERSION, ClientRequest, ClientResponse, UndecodedPage, decode_client_response,
+    decompress_response,
+};
 use slotdb_net::{Connection, FrameReader, FrameWriter, NetError};
 use tokio::sync::oneshot;
 
@@ -276,6 +279,11 @@ impl Driver {
             && let Some((_, request)) =
                 if is_current { self.client.poll_transmit(now) } else { self.client.poll_secondary_transmit() }
         {
+            if matches!(request, ClientRequest::ReportClock(_))
+                && connection.protocol_version < CLOCK_REPORT_PROTOCOL_VERSION
+            {
+                continue;
+            }
             if let Some(response) = queue_request(writer, adapter.as_mut(), request)? {
                 self.client.handle_response(now, *connection_id, response);
                 return Ok(true);

@@ -1,7 +1,9 @@
 //! Read-your-writes while the log is stalled, so that inserts stay unfolded.
 
+use std::time::Duration;
+
 use serde_json::json;
-use slotdb::{Consistency, Database, IndexDefinition, KeyRange, Position, Route, Scan};
+use slotdb::{Consistency, Database, IndexDefinition, KeyRange, Position, Route, Scan, WatchOptions};
 use slotdb_emulator::{Fault, FaultKind, Operation};
 
 use crate::cluster::{Cluster, TIMEOUT, get_integer_keys, parse_json};
@@ -145,5 +147,37 @@ async fn list_of_conflicts_continues_past_a_full_page() {
     }
     for (limit, expected_count) in [(1000, 9), (7, 7)] {
         assert_eq!(database.list_conflicts(Position(0), limit).await.unwrap().conflicts.len(), expected_count);
+    }
+}
+
+#[tokio::test]
+async fn snapshot_of_a_local_watch_waits_for_its_clients_unfolded_rows() {
+    let cluster = start_cluster().await;
+    let local = cluster.database.with_consistency(Consistency::Local);
+    let mut watch = local.watch_from_snapshot(WatchOptions::new().table("orders", KeyRange::all()));
+    stall_log(&cluster);
+    insert_directly(&cluster.database, 1, "a").await;
+    let resume_log = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        cluster.emulator.clear_faults();
+    };
+    let (snapshot, ()) = tokio::join!(watch.next_change_set(), resume_log);
+    assert_eq!(Vec::from_iter(snapshot.unwrap().changes.into_iter().map(|change| change.key)), [1.into()]);
+}
+
+#[tokio::test]
+async fn snapshot_of_a_local_watch_has_no_overdue_row_in_any_range() {
+    let cluster = start_cluster().await;
+    let ttl = Duration::from_secs(3);
+    assert!(
+        cluster.database.transaction().put_with_ttl("rows", 1, json!(1), ttl).commit().await.unwrap().is_committed()
+    );
+    stall_log(&cluster);
+    tokio::time::sleep(ttl + Duration::from_secs(1)).await;
+    let local = cluster.database.with_consistency(Consistency::Local).with_timeout(Duration::from_secs(2));
+    for tables in [&["rows"][..], &["rows", "orders"], &["orders", "rows"]] {
+        let options = tables.iter().fold(WatchOptions::new(), |options, table| options.table(table, KeyRange::all()));
+        let snapshot = local.watch_from_snapshot(options).next_change_set().await;
+        assert!(!snapshot.as_ref().is_ok_and(|snapshot| !snapshot.changes.is_empty()), "{tables:?}: {snapshot:?}");
     }
 }

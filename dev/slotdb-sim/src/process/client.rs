@@ -11,6 +11,7 @@ use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId};
 use slotdb_format::limits::DEFAULT_TIMEOUT;
 use slotdb_format::model::{Consistency, Query, ReadResponse};
 use slotdb_format::time::Instant;
+use slotdb_format::wire::ClientRequest;
 use slotdb_format::wire::ClientResponse;
 
 use super::Context;
@@ -30,6 +31,8 @@ const WINDOW_BYTES: [Option<u32>; 4] = [None, Some(100), Some(2000), Some(1 << 2
 pub struct ClientSettings {
     pub node_indexes: Vec<usize>,
     pub discovers_nodes: bool,
+    /// `false` for a caller over HTTP, or a client of release 0.5.0.
+    pub reports_clock: bool,
     pub limits: ClientLimits,
     pub timeout: Duration,
     /// The longest time between two new operations.
@@ -42,6 +45,7 @@ impl ClientSettings {
         Self {
             node_indexes: vec![node_index],
             discovers_nodes: false,
+            reports_clock: true,
             limits: ClientLimits::default(),
             timeout: DEFAULT_TIMEOUT,
             max_interval_ms: 30,
@@ -247,7 +251,9 @@ impl ClientProcess {
         }
         while let Some((id, request)) = self.client.poll_transmit(now).or_else(|| self.client.poll_secondary_transmit())
         {
-            context.environment.send_packet(self.sockets[&id], Packet::Request(request));
+            if self.settings.reports_clock || !matches!(request, ClientRequest::ReportClock(_)) {
+                context.environment.send_packet(self.sockets[&id], Packet::Request(request));
+            }
         }
         let deadlines = self.scheduled_steps.iter().map(|(time, _)| *time);
         let deadline = deadlines.fold(self.client.get_deadline().min(self.next_operation_time), Instant::min);

@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use slotdb_checkpoint::Retention;
-use slotdb_cluster::wire::requests::PeerResponse;
 use slotdb_cluster::wire::requests::{PeerError, PeerResponse};
 use slotdb_cluster::wire::v4;
-use slotdb_cluster::{CloseCause, Input, Node, NodeConfig, NodeTuning, Output, PeerLink, ReadOutcome};
+use slotdb_cluster::{ClientClock, CloseCause, Input, Node, NodeConfig, NodeTuning, Output, PeerLink, ReadOutcome};
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::get_format_version;
 use slotdb_format::ids::{ConnectionId, NodeId};
@@ -18,7 +17,7 @@ use slotdb_format::store::{ObjectName, StoreRequest};
 use slotdb_format::store_proxy::{ProxyResponse, ProxyResult};
 use slotdb_format::stored::lease::decode_renewed_at;
 use slotdb_format::time::{Instant, Timestamp};
-use slotdb_format::wire::{ClientResponse, ControlStatus, NodeControl, NodeRole, NodeStatus};
+use slotdb_format::wire::{ClientRequest, ClientResponse, ControlStatus, NodeControl, NodeRole, NodeStatus};
 use slotdb_log::ZonalPolicy;
 use slotdb_routes::RouteCounts;
 
@@ -64,6 +63,7 @@ struct Process {
     tasks: Tasks,
     next_poll_time: Instant,
     endpoints: BTreeMap<SocketId, Endpoint>,
+    client_clocks: BTreeMap<SocketId, ClientClock>,
     exchanges: PeerExchanges,
     /// By call number.
     waiters: BTreeMap<u64, oneshot::Sender<(CommandResult, Option<Timestamp>)>>,
@@ -73,7 +73,7 @@ struct Process {
     mirror_tasks: super::mirror::MirrorTasks,
     serves_mirror: bool,
     watches: WatchThread,
-    /// Below the latest version, the process stands for release 0.4.0.
+    /// Below the latest version, the process stands for an earlier release.
     max_version: ClusterVersion,
 }
 
@@ -215,6 +215,16 @@ impl Machine {
                         Input::PeerClosed { link, cause }
                     }
                 }
+            }
+            (
+                Packet::Request(ClientRequest::ReportClock(time)),
+                Some(process),
+                Some(Endpoint::Client(connection_id)),
+            ) => {
+                let now = self.clock.read(environment.get_time()).instant;
+                let clock = process.client_clocks.entry(socket_id).or_default();
+                let Some(duration) = clock.record_report(now, time) else { return };
+                Input::SuspectedPause { connection_id, duration }
             }
             (Packet::Request(request), _, Some(Endpoint::Client(connection_id))) => {
                 Input::Client { connection_id, request }
@@ -539,6 +549,7 @@ impl Process {
             mirror_tasks: super::mirror::MirrorTasks::new(settings.tuning.backlog_bytes, settings.engine.tree),
             serves_mirror: settings.serves_mirror,
             watches: WatchThread::new(),
+            client_clocks: BTreeMap::new(),
             max_version: settings.tuning.max_cluster_version,
         }
     }

@@ -330,7 +330,8 @@ fn draw_client_settings(node_count: usize, random: &mut Random) -> ClientSetting
     let defaults = ClientLimits::default();
     // A client of a single node keeps sending to it while it is deposed or cut off.
     let is_pinned = random.draw_bool(0.4);
-    ClientSettings {
+    let settings = ClientSettings {
+        reports_clock: true,
         node_indexes: if is_pinned { vec![random.draw_index(node_count)] } else { (0..node_count).collect() },
         discovers_nodes: false,
         limits: ClientLimits {
@@ -344,5 +345,6 @@ fn draw_client_settings(node_count: usize, random: &mut Random) -> ClientSetting
         },
         timeout: Duration::from_millis(random.choose(&[100, 500, 3000, 10_000])),
         max_interval_ms: random.choose(&[25, 60, 60, 400]),
-    }
+    };
+    ClientSettings { reports_clock: settings.timeout.subsec_millis() == 0, ..settings }
 }

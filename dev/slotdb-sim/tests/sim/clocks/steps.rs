@@ -1,5 +1,8 @@
 //! Steps of one clock, and suspensions, while a leader runs.
 
+use slotdb_sim::process::ClientSettings;
+use slotdb_sim::workload::Workload;
+
 use super::*;
 
 #[test]
@@ -153,21 +156,46 @@ fn constant_skews_of_two_machines_add_no_entries_to_an_idle_log() {
     assert!(entry_count <= 1, "entry_count is {entry_count}");
 }
 
-/// The read arrives as the follower resumes, before any message that could show the pause.
-#[test]
-#[should_panic(expected = "Freshness")]
-fn known_issue_hidden_pause_serves_a_local_read_beyond_its_staleness_bound() {
+/// A client's read arrives as the follower resumes, before any message that could show the pause. The client starts at
+/// that moment, or `is_connected` from before the pause.
+fn read_after_hidden_pause(pause: Duration, is_connected: bool, reports_clock: bool) {
     let mut simulation = Simulation::new(Scenario::new_healthy(0, 3));
     simulation.run_scripts(0..3, |_| create_schema()).unwrap();
     simulation.run_for(3 * SECOND).unwrap();
     let [leader_index, follower_index] =
         [NodeRole::Leader, NodeRole::Follower].map(|role| simulation.list_nodes(role)[0]);
+    let add_reader = |simulation: &mut Simulation| {
+        let settings = ClientSettings { reports_clock, ..ClientSettings::new_pinned(follower_index) };
+        simulation.add_client(settings, Workload::new_scripted(vec![read_hold(Consistency::Local); 2000]));
+    };
+    if is_connected {
+        add_reader(&mut simulation);
+        simulation.run_for(SECOND / 2).unwrap();
+    }
     let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
-    for fault in [partition, NodeFault::Suspend { duration: 5 * SECOND, stops_monotonic_clock: true }] {
+    for fault in [partition, NodeFault::Suspend { duration: pause, stops_monotonic_clock: true }] {
         simulation.inject_fault(Fault::Node(Target::Node(follower_index), fault));
     }
-    let resumed_at = simulation.get_time() + 5 * SECOND;
+    let resumed_at = simulation.get_time() + pause;
     simulation.measure_write(leader_index).unwrap();
     simulation.run_for(resumed_at - simulation.get_time()).unwrap();
-    simulation.run_scripts([follower_index], |_| vec![read_hold(Consistency::Local)]).unwrap();
+    if !is_connected {
+        add_reader(&mut simulation);
+    }
+    let read_count = simulation.get_statistics().read_count;
+    simulation.run_for(3 * SECOND).unwrap();
+    assert!(simulation.get_statistics().read_count > read_count + 1, "the follower serves no read after the pause");
+}
+
+#[test]
+fn hidden_pause_serves_no_local_read_beyond_its_staleness_bound() {
+    for (pause, is_connected) in [(5 * SECOND, false), (5 * SECOND, true), (SECOND * 2 / 3, true)] {
+        read_after_hidden_pause(pause, is_connected, true);
+    }
+}
+
+#[test]
+#[should_panic(expected = "Freshness")]
+fn known_issue_hidden_pause_serves_a_local_read_to_a_caller_without_a_clock() {
+    read_after_hidden_pause(SECOND * 2 / 3, true, false);
 }

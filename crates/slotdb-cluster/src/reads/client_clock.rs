@@ -1,0 +1,117 @@
+//! Detects, by a client's clock, a pause that a hypervisor has hidden from the node's.
+//!
+//! Invariant: for a connection's reads, the age of a proof includes the time that the client's clock has gained on the
+//! node's since. A proof from before the connection's first report has no known age.
+
+use std::time::Duration;
+
+use slotdb_format::collections::HashMap;
+use slotdb_format::ids::ConnectionId;
+use slotdb_format::time::Instant;
+use slotdb_format::wire::CLOCK_REPORT_INTERVAL;
+
+use super::purge_check::MIN_PURGE_DURATION;
+use crate::replica::Replica;
+
+/// A report that arrives this much faster than the earlier ones counts as a pause.
+const MAX_CLOCK_GAIN: Duration = CLOCK_REPORT_INTERVAL.saturating_mul(2);
+
+/// The reports of one connection. Each gives an offset: the node's clock minus the client's, plus the report's delay.
+#[derive(Default)]
+pub struct ClientClock {
+    /// The lowest offset in microseconds of the previous period. `None` before the first report.
+    previous_offset: Option<i128>,
+    /// The same for the period since `period_start`. Periods end, so that drift cannot accumulate and hide a pause.
+    current_offset: i128,
+    period_start: Instant,
+}
+
+impl ClientClock {
+    /// Records a [`slotdb_format::wire::ClientRequest::ReportClock`] that arrived at `now`. Returns the duration of a
+    /// possible pause, which the driver passes as [`crate::Input::SuspectedPause`] before the connection's next request.
+    pub fn record_report(&mut self, now: Instant, client_time: Instant) -> Option<Duration> {
+        let offset = i128::from(now.0) - i128::from(client_time.0);
+        let is_new_period = now - self.period_start >= MIN_PURGE_DURATION;
+        let previous_offset = self.previous_offset.map(|previous_offset| match is_new_period {
+            true => self.current_offset,
+            false => previous_offset,
+        });
+        let gain = previous_offset
+            .map_or(Duration::MAX, |lowest| Duration::from_micros((lowest - offset).clamp(0, u64::MAX.into()) as u64));
+        let pause = Some(gain).filter(|gain| *gain > MAX_CLOCK_GAIN);
+        self.previous_offset = if pause.is_some() { Some(offset) } else { previous_offset };
+        if pause.is_some() || is_new_period {
+            (self.current_offset, self.period_start) = (offset, now);
+        }
+        self.current_offset = self.current_offset.min(offset);
+        pause
+    }
+}
+
+/// For each connection, the time of its last [`crate::Input::SuspectedPause`] and the sum of their durations, until a
+/// read finds a later proof.
+#[derive(Default)]
+pub(crate) struct SuspectedPauses(HashMap<ConnectionId, (Instant, Duration)>);
+
+impl SuspectedPauses {
+    pub fn add_pause(&mut self, connection_id: ConnectionId, now: Instant, duration: Duration) {
+        let pauses = self.0.entry(connection_id).or_default();
+        *pauses = (now, pauses.1.saturating_add(duration));
+    }
+
+    pub fn remove_connection(&mut self, connection_id: ConnectionId) {
+        self.0.remove(&connection_id);
+    }
+
+    /// Whether the state of `replica` may be older than the staleness bound because of a pause.
+    pub fn may_exceed_staleness(&mut self, connection_id: ConnectionId, now: Instant, replica: &Replica) -> bool {
+        let Some(&(reported_at, duration)) = self.0.get(&connection_id) else { return false };
+        if replica.get_proof_time() > Some(reported_at) {
+            self.remove_connection(connection_id);
+            return false;
+        }
+        replica.get_fresh_until() < Some(now + duration)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each report is the node's time and the client's, in ms. Returns the indexes of those that count as a pause.
+    fn list_pauses(reports: impl IntoIterator<Item = (u64, u64)>) -> Vec<usize> {
+        let mut clock = ClientClock::default();
+        let results =
+            reports.into_iter().map(|(node, client)| clock.record_report(Instant(node * 1000), Instant(client * 1000)));
+        results.enumerate().filter_map(|(index, pause)| pause.map(|_| index)).collect()
+    }
+
+    #[test]
+    fn first_report_and_a_gain_of_the_client_count_as_pauses() {
+        assert_eq!(list_pauses([(100, 7000), (200, 7100), (300, 7221), (400, 7321)]), [0, 2]);
+        assert_eq!(list_pauses([(100, 0), (3_600_100, 3_600_021)]), [0, 1]);
+    }
+
+    #[test]
+    fn delayed_reports_do_not_count() {
+        assert_eq!(list_pauses((0..1000).map(|step| (step * 100 + step % 7 * 90, step * 100))), [0]);
+    }
+
+    #[test]
+    fn short_pauses_add_up() {
+        assert_eq!(list_pauses((0..7).map(|step| (step * 100, step * 107))), [0, 3, 6]);
+    }
+
+    #[test]
+    fn earlier_suspension_of_the_client_hides_no_pause() {
+        let reports = (0..100).map(|step| (step * 100 + if step > 0 { 60_000 } else { 0 }, step * 100));
+        assert_eq!(list_pauses(reports.chain([(70_000, 10_500)])), [0, 100]);
+    }
+
+    #[test]
+    fn any_reported_time_is_accepted() {
+        let mut clock = ClientClock::default();
+        let results = [0, u64::MAX, 0].map(|time| clock.record_report(Instant(5), Instant(time)));
+        assert_eq!(results, [Some(Duration::MAX), Some(Duration::from_micros(u64::MAX)), None]);
+    }
+}
