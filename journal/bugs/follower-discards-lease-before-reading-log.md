@@ -7,9 +7,9 @@ Known bug 2.10. Three tests showed it after the faster restart, and were then mo
 **Cause.** The evidence is a lease whose reading is much older than the log's end. A follower judged that when it first heard its leader, with the part of the log that it had applied when it read the lease.
 Since the faster restart that part is often empty, so it found nothing and discarded the lease. Links of peer protocol 4 do not carry the leader's own finding. Once it led, it replaced the lease with a fresh reading.
 
-**Fix.** The follower keeps the lease until it has applied the whole log and has read a lease that either shows no period or is marked as inherited. Until then the old lease counts, up to the time at which it reached the leader.
+**Fix.** The follower keeps the lease until it has applied the whole log and has read a lease that shows no period. Until then the old lease counts, up to the time at which it reached the leader.
 
-The first version recorded whatever the second GET showed, and `downtime_with_right_clocks_stays_valid_at_version_4` failed: after a downtime, the new leader's first batch can precede its first lease, and is far from the old reading.
+The first version recorded whatever the second GET showed, and `downtime_with_right_clocks_stays_valid_at_version_4` failed: after a downtime, the new leader's first batch can precede its first lease, and is far from the old reading. The second recorded a lease that is marked as inherited, and the same test failed: a zonal candidate marks its lease before it knows the end of the log.
 
 **Cost.** One GET for each start of a follower at cluster version 4. After a downtime it can refuse the times of that downtime until the leader has renewed the lease.
 

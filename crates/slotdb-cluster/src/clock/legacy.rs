@@ -142,9 +142,9 @@ impl UnloggedClock {
             StoreResponse::NotFound => {}
             _ => return,
         }
-        // After a downtime, the leader's first batches may precede its first lease. The old one stays as evidence.
-        let is_inherited = self.stored.lease.as_ref().is_some_and(has_inherited_reading);
-        if is_inherited || self.stored.find_unrecorded_period(self.lease_head_time.min(end), end).is_none() {
+        // After a downtime, the leader's first batches may precede its first own reading. So the period is not recorded
+        // yet, and the lease counts until a later one shows none.
+        if self.stored.find_unrecorded_period(self.lease_head_time.min(end), end).is_none() {
             self.discard_lease(end, present_time, false);
         }
     }

@@ -1,4 +1,4 @@
-//! Reads on a node that cannot renew its proof, because the store holds every request.
+//! Reads on a node that cannot renew its proof, because the store answers no request.
 
 use std::sync::Arc;
 
@@ -27,7 +27,7 @@ async fn token_reads_no_state_from_before_its_grant() {
     let emulator = start_emulator();
     let nodes = start_nodes(&emulator, 1).await;
     let position = connect_client(&nodes).await.query(Query::Tables).await.unwrap().position;
-    emulator.add_fault(Fault::new(FaultKind::Hold)).unwrap();
+    emulator.add_fault(Fault::new(FaultKind::Hang)).unwrap();
     tokio::time::sleep(Duration::from_secs(1)).await;
     let tables = [(TABLE.to_owned(), [TableOperation::Read].into())].into();
     let rights = Arc::new(Rights { tables, may_resolve_keys: false });
@@ -50,7 +50,7 @@ async fn pause_that_only_the_clients_clock_shows_ends_local_reads() {
     connection.writer.send_message(&ClientRequest::ReportClock(Instant(0))).await.unwrap();
     connect_client(&nodes).await;
     read_row(&mut connection, Consistency::Strong).await.unwrap();
-    emulator.add_fault(Fault::new(FaultKind::Hold)).unwrap();
+    emulator.add_fault(Fault::new(FaultKind::Hang)).unwrap();
     read_row(&mut connection, Consistency::Local).await.unwrap();
     connection.writer.send_message(&ClientRequest::ReportClock(Instant(0) + TIMEOUT * 10)).await.unwrap();
     for consistency in [Consistency::Local, Consistency::Stale] {
