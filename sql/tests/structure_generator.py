@@ -15,6 +15,18 @@ ALIASES = "abcdefgh"
 COMPARISONS = ["=", "=", "=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM", "IS NOT DISTINCT FROM"]
 JOIN_COMPARISONS = [*["="] * 9, *["IS NOT DISTINCT FROM"] * 5, "<", "<>"]
 JOINS = ["JOIN", "JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]
+# A statement has one of these sets of features, which are then likely, and the others rare.
+FEATURE_SETS = [
+    *[set()] * 6,
+    {"subquery", "join", "same name", "table", "ungrouped"},
+    {"subquery", "group", "rollup", "table"},
+    {"subquery", "correlated table", "limit", "ungrouped"},
+    {"chain", "group", "join", "bare key"},
+    {"group", "join", "derived table", "bare key"},
+    {"group", "repeated key", "having", "bare key"},
+    {"join", "using", "sort key", "ungrouped"},
+    {"group", "aggregate", "string_agg"},
+]
 
 
 def create_rows(generator, row_count):
@@ -43,8 +55,13 @@ class StructureGenerator:
         self.random = random.Random(seed)
         self.choose = self.random.choice
         self.with_query_count = 0
+        self.features = set()
 
-    def draw(self, probability):
+    def draw(self, probability, feature=None):
+        if feature in self.features:
+            probability = 0.8
+        elif self.features and probability <= 0.5:
+            probability /= 4
         return self.random.random() < probability
 
     def choose_type(self):
@@ -60,7 +77,7 @@ class StructureGenerator:
     def create_expression(self, scope, sql_type, depth=0):
         if depth > 0 and self.draw(0.15):
             return self.create_scalar_subquery(scope, sql_type, depth - 1)
-        if scope.ungrouped_values is not None and self.draw(0.45):
+        if scope.ungrouped_values is not None and self.draw(0.45, "aggregate"):
             return self.create_aggregate(scope.ungrouped_values, sql_type)
         first, second = (self.choose_value(scope.values, sql_type) for _ in range(2))
         if self.draw(0.7):
@@ -82,7 +99,10 @@ class StructureGenerator:
         condition = f" FILTER (WHERE {self.create_condition(scope)})" * self.draw(0.15)
         if sql_type == "text" and not window and self.draw(0.7):
             keys = [argument] if distinct else [self.choose(values)[0], argument][self.choose([0, 1]) :]
-            return f"string_agg({distinct}{argument}, ',' ORDER BY {self.format_order(keys)}){condition}"
+            calls = [
+                f"string_agg({distinct}{argument}, ',' ORDER BY {self.format_order(keys)}){condition}" for _ in range(2)
+            ]
+            return f"({calls[0]} || {calls[1]})" if self.draw(0.1, "string_agg") else calls[0]
         if sql_type == "text":
             return f"{self.choose(['min', 'max'])}({argument}){condition}{window}"
         return self.choose(
@@ -111,7 +131,7 @@ class StructureGenerator:
             return f"({first} {self.choose(['AND', 'OR'])} {second})"
         sql_type = self.choose_type()
         operand = self.choose_value(scope.values, sql_type)
-        if depth > 0 and self.draw(0.6):
+        if depth > 0 and self.draw(0.6, "subquery"):
             return self.create_subquery_test(scope, sql_type, depth - 1, may_test_membership)
         if scope.ungrouped_values is not None and self.draw(0.5):
             operand = self.create_aggregate(scope.ungrouped_values, sql_type)
@@ -144,6 +164,11 @@ class StructureGenerator:
     def create_scalar_subquery(self, outer_scope, sql_type, depth):
         if sql_type == "bigint" and self.draw(0.2):
             return f"(SELECT sum(a)::bigint FROM generate_series({self.choose([0, 1])}, {self.choose([0, 1, 2])}) a)"
+        if self.draw(0.2):
+            # `id` is unique, and no table of the outer query has the alias.
+            value = self.create_expression(Scope(tuple((f"z.{name}", TYPES[name]) for name in TYPES)), sql_type)
+            key = self.choose_value([pair for pair in outer_scope.values if pair[0][1:2] == "."], "bigint")
+            return f"(SELECT {value} FROM {self.choose(list(TABLES))} z WHERE z.id = {key})"
         clauses, scope = self.create_source(outer_scope.create_inner(self.draw(0.7)), depth, ["="] * 30)
         scope = replace(scope, values=(), ungrouped_values=scope.values)
         value = self.create_aggregate(scope.ungrouped_values, sql_type)
@@ -163,7 +188,10 @@ class StructureGenerator:
         if scope.with_queries and self.draw(0.5):
             table, names = self.choose(scope.with_queries)
             return f"{table} {alias}", names
-        if depth == 0 or self.draw(0.45):
+        if depth > 0 and scope.outer_values and self.draw(0, "correlated table"):
+            inner_scope = replace(scope, outer_values=scope.outer_values * self.choose([0, 1]))
+            return f"({self.create_query(inner_scope, ['id', 'n'], depth - 1)}) {alias}", ["id", "n"]
+        if self.draw(0, "table") or not self.draw(0.55 * (depth > 0), "derived table" if depth > 0 else None):
             return f"{self.choose(list(TABLES))} {alias}", list(TYPES)
         names = self.random.sample(list(TYPES), self.choose([1, 2, 2, 3]))
         inner_scope = replace(scope, outer_values=scope.outer_values * self.draw(0.4))
@@ -171,7 +199,10 @@ class StructureGenerator:
 
     def create_from(self, scope, depth):
         """Returns the text, the values of the columns, and the terms that WHERE needs for the cross joins."""
-        aliases = self.random.sample(ALIASES, self.choose([1, 1, 1, 2, 2, 3]))
+        join_feature = (
+            "correlated table" if depth > 0 and scope.outer_values and "join" not in self.features else "join"
+        )
+        aliases = self.random.sample(ALIASES, self.choose([2, 2, 3]) if self.draw(0.5, join_feature) else 1)
         text, values, unqualified_names, links = "", [], [], []
         for alias in aliases:
             table, names = self.create_table(scope, alias, depth)
@@ -179,7 +210,7 @@ class StructureGenerator:
             common_names = [name for name in names if unqualified_names.count(name) == 1]
             if not text:
                 text = table
-            elif common_names and self.draw(0.15):
+            elif common_names and self.draw(0.15, "using"):
                 key = self.choose(common_names)
                 text += f" {self.choose(['JOIN', 'LEFT JOIN'])} {table} USING ({key})"
                 unqualified_names.remove(key)
@@ -207,10 +238,18 @@ class StructureGenerator:
         aliases = {value.split(".")[0] for value, _ in values if "." in value}
         outer_values = [value for value in scope.outer_values if value[0][0] not in aliases and value[0][1:2] == "."]
         if outer_values:
-            terms += [self.create_link(outer_values, values, comparisons) for _ in range(self.choose([1, 1, 2]))]
+            has_other_links = self.draw(0.1, "same name") or (depth > 0 and self.draw(0, "correlated table"))
+            link_count = 0 if has_other_links else self.choose([1, 1, 2])
+            terms += [self.create_link(outer_values, values, comparisons) for _ in range(link_count)]
+            if self.draw(0.1, "same name"):
+                name = self.choose(list(TYPES))
+                columns = [(text, sql_type) for text, sql_type in values if text.endswith(f".{name}")]
+                terms += [self.create_link([column], outer_values, comparisons) for column in columns]
             terms += [self.create_condition(Scope(tuple(outer_values)))] * self.draw(0.1)
         terms += [self.create_link(values, values)] * self.draw(0.1)
-        terms += [self.create_condition(scope, depth)] * self.draw(0.5)
+        terms += [self.create_condition(scope, depth)] * self.draw(
+            0.5, "subquery" if depth > 0 and not outer_values else None
+        )
         self.random.shuffle(terms)
         return f"FROM {text}" + f" WHERE {' AND '.join(terms)}" * bool(terms), scope
 
@@ -235,9 +274,11 @@ class StructureGenerator:
         is_plain = bool(scope.outer_values) and self.draw(0.85)
         clauses, scope = self.create_source(scope, depth)
         keys = []
-        if self.draw(0.4):
+        if self.draw(0.4, "group") and not self.draw(0, "ungrouped"):
             key_types = [self.choose_type() for _ in range(self.choose([0, 1, 1, 2, 2, 3]) or is_plain)]
             keys = [(self.create_expression(scope, sql_type), sql_type) for sql_type in key_types]
+            if self.draw(0, "bare key"):
+                keys = [(self.choose_value(scope.values, sql_type), sql_type) for sql_type in key_types]
             keys = [key for key in keys if "::" not in key[0] or "(" in key[0]]
             scope = replace(scope, values=tuple(keys), ungrouped_values=scope.values)
         items = [self.create_expression(scope, TYPES[name], depth * (not is_plain)) for name in names]
@@ -245,19 +286,22 @@ class StructureGenerator:
             items[-1] = self.create_window(scope, TYPES[names[-1]])
         positions = [str(index + 1) for index in range(len(names))]
         if keys:
-            texts = [text for text, _ in keys] + [self.choose(keys)[0]] * self.draw(0.15)
+            texts = [text for text, _ in keys] + [self.choose(keys)[0]] * self.draw(0.1, "repeated key")
             texts = [positions[items.index(text)] if text in items and self.draw(0.3) else text for text in texts]
-            if self.draw(0.03 if is_plain else 0.2):
+            if self.draw(0.03 if is_plain else 0.2, "rollup"):
                 start = self.choose([0, 0, len(texts) - 1])
                 texts[start:] = [f"ROLLUP ({', '.join(texts[start:])})"]
             clauses += f" GROUP BY {', '.join(texts)}"
-        if scope.ungrouped_values is not None and self.draw(0.3):
+        if scope.ungrouped_values is not None and self.draw(0.3, "having"):
             clauses += f" HAVING {self.create_condition(scope, depth * self.draw(0.3))}"
-        distinct = "DISTINCT " * self.draw(0.2)
-        has_limit = not is_plain and self.draw(0.15)
+        distinct = "DISTINCT " * self.draw(0.2, "distinct")
+        has_limit = not is_plain and self.draw(0.15, "limit")
         sort_keys = [self.choose(names)] * self.draw(0.3)
         if not distinct and self.draw(0.5):
             sort_keys.insert(0, self.create_expression(scope, self.choose_type()))
+        bare_names = [text for text, sql_type in scope.values if text in NAMES["bigint"]]
+        if not distinct and bare_names and self.draw(0.05, "sort key"):
+            sort_keys.insert(0, f"(- {self.choose(bare_names)})")
         if not distinct and sort_keys and not is_plain and self.draw(0.1):
             distinct = f"DISTINCT ON ({sort_keys[0]}) "
         if is_statement or has_limit or "ON" in distinct:
@@ -270,6 +314,22 @@ class StructureGenerator:
         ]
         return f"SELECT {distinct}{', '.join(outputs)} {clauses}"
 
+    def create_chain(self):
+        """Each query reads the one before it, so what a planner infers about one's keys reaches the next."""
+        scope, definitions = Scope(), []
+        for index in range(self.choose([2, 2, 3])):
+            names = self.random.sample(NAMES["bigint"], 3 if index else self.choose([1, 2]))
+            definitions.append(f"step{index} AS ({self.create_select(scope, names, 0, is_statement=False)})")
+            scope = Scope(with_queries=((f"step{index}", names),))
+        keys = self.random.sample(names, self.choose([1, 2]))
+        columns, source = ", ".join(keys), f"FROM step{index}"
+        query = self.choose([f"DISTINCT {columns} {source}", f"{keys[0]}, count(*) {source} GROUP BY {columns}"])
+        return f"WITH {', '.join(definitions)} SELECT {query} ORDER BY 1{', 2' * (',' in query)}"
+
     def create_statement(self):
+        self.features = self.choose(FEATURE_SETS)
+        if "chain" in self.features:
+            return self.create_chain()
         names = self.random.sample(list(TYPES), self.choose([1, 2, 2, 3]))
-        return self.create_query(Scope(), names, self.choose([0, 1, 1, 1, 2, 2]), is_statement=True)
+        depth = 2 if self.features & {"derived table", "correlated table"} else self.choose([0, 1, 1, 1, 2, 2])
+        return self.create_query(Scope(), names, depth, is_statement=True)

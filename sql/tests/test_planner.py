@@ -24,6 +24,9 @@ QUERIES = {
         FROM purchases p WHERE EXISTS (SELECT DISTINCT seats FROM shows s WHERE s.id >= p.id)""",
     "correlated value in CASE": """SELECT id, CASE WHEN id < 3 THEN (SELECT 1 / count(*) FROM shows s WHERE s.id = p.id)
         END FROM purchases p""",
+    "correlated row": "SELECT event, (SELECT coalesce(coupon, '-') FROM shows s WHERE s.id = p.event) FROM purchases p",
+    "correlated rows that CASE skips": """SELECT CASE WHEN id > 1 THEN (SELECT s.id FROM shows s WHERE s.id > p.id) END
+        FROM purchases p""",
     "EXISTS in the select list": "SELECT id, EXISTS (SELECT 1 FROM shows s WHERE s.id = p.id) FROM purchases p",
     "DISTINCT after a grouped join": f"{TOTALS} SELECT DISTINCT customer FROM totals",
     "two keys after a grouped join": f"{TOTALS} SELECT customer, sum(cents) FROM totals GROUP BY customer, event",
@@ -68,7 +71,6 @@ def test_a_query_has_the_same_rows(fetch_rows, postgres, name):
         ("EXISTS (SELECT 1 FROM shows s WHERE s.id = p.id GROUP BY ROLLUP (s.coupon))", "ROLLUP in a correlated"),
         ("0 IN (SELECT count(*) FROM shows s WHERE s.id = p.id GROUP BY ROLLUP (s.coupon))", "ROLLUP in a correlated"),
         ("1 = (SELECT count(*) FROM shows s WHERE s.id < p.id)", "only with ="),
-        ("1 = (SELECT count(*) FROM shows s WHERE s.id = p.id GROUP BY s.seats)", "grouped at most"),
         ("id IN (VALUES ((SELECT 1)))", "subquery in VALUES"),
     ],
 )
@@ -94,6 +96,11 @@ def test_an_invalid_query_fails(connection, postgres, query):
     for database in (postgres, connection):
         with pytest.raises((psycopg.ProgrammingError, psycopg.NotSupportedError)):
             database.execute(query)
+
+
+def test_a_subquery_for_a_value_has_at_most_one_row(fetch_rows):
+    with pytest.raises(psycopg.DataError, match="more than one row"):
+        fetch_rows("SELECT id FROM purchases p WHERE 0 = (SELECT s.id FROM shows s WHERE s.id > p.id)")
 
 
 def test_distinct_on_takes_all_columns_from_one_of_tied_rows(fetch_rows):

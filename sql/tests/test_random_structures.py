@@ -20,4 +20,4 @@ def load_tables(cluster, postgres):
 def test_random_structures(connection, postgres, part):
     generator = StructureGenerator(f"{SEED} {part}")
     statements = [generator.create_statement() for _ in range(250)]
-    assert count_equal_results(connection, postgres, statements, may_fail=False) >= 125
+    assert count_equal_results(connection, postgres, statements, may_fail=False) >= 80

@@ -5,6 +5,7 @@
 
 mod binder;
 mod boundary;
+mod catalog;
 mod operators;
 mod optimizer;
 mod output;
@@ -13,9 +14,9 @@ mod statement;
 mod syntax;
 
 use std::num::NonZeroU32;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use binder::{Binder, Tables};
+use binder::{Binder, Table, Tables};
 use chrono::NaiveDateTime;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
@@ -27,13 +28,11 @@ use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::{Analyze, Explain, LogicalPlan};
 use datafusion::physical_plan::execute_stream;
-use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
+use datafusion::prelude::{SQLOptions, SessionConfig};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, Query};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
-use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
-use datafusion_pg_catalog::pg_catalog::setup_pg_catalog;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use output::convert_batch;
@@ -46,6 +45,7 @@ use crate::table::{Snapshot, SnapshotSchema, TableOptions};
 
 const CATALOG_NAME: &str = "slotdb";
 const SCHEMA_NAME: &str = "public";
+const INFORMATION_SCHEMA: &str = "information_schema";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Queries")]
@@ -57,11 +57,11 @@ pub struct EngineArgs {
     tables: TableOptions,
 }
 
+/// A clone shares the memory limit.
+#[derive(Clone)]
 pub struct Engine {
     base_state: SessionState,
     table_options: TableOptions,
-    /// Kept between statements, because tools pass the object ids of one to the next.
-    catalog_state: OnceLock<SessionState>,
 }
 
 impl Engine {
@@ -73,21 +73,20 @@ impl Engine {
         runtime.deregister_object_store(ObjectStoreUrl::local_filesystem().as_ref())?;
         let mut config = SessionConfig::new()
             .with_default_catalog_and_schema(CATALOG_NAME, SCHEMA_NAME)
-            .with_create_default_catalog_and_schema(false)
-            .with_information_schema(true);
+            .with_create_default_catalog_and_schema(false);
         let options = config.options_mut();
         options.execution.time_zone = Some("UTC".to_owned());
         // The reservation serves only a sort that spills.
         options.execution.sort_spill_reservation_bytes = 0;
-        options.sql_parser.map_string_types_to_utf8view = false;
+        // JSON names differ by case, so folding `eventId` could select the field `eventid`.
+        options.sql_parser.enable_ident_normalization = false;
         let builder = SessionStateBuilder::new().with_config(config).with_runtime_env(runtime).with_default_features();
-        let base_state = builder.with_physical_optimizer_rules(optimizer::list_physical_rules()).build();
-        Ok(Self { base_state, table_options: args.tables, catalog_state: OnceLock::new() })
-    }
-
-    /// An engine for another client. It shares the memory limit, and no knowledge of any table.
-    pub fn create_sibling(&self) -> Self {
-        Self { base_state: self.base_state.clone(), table_options: self.table_options, catalog_state: OnceLock::new() }
+        let base_state = builder
+            .with_analyzer_rules(optimizer::list_analyzer_rules())
+            .with_optimizer_rules(optimizer::list_logical_rules())
+            .with_physical_optimizer_rules(optimizer::list_physical_rules())
+            .build();
+        Ok(Self { base_state, table_options: args.tables })
     }
 
     /// `start_time` is the result of `now()`.
@@ -100,25 +99,27 @@ impl Engine {
         statement.check_read_only()?;
         let names = statement.unqualified_names.clone();
         let schema = Arc::new(SnapshotSchema::new(snapshot, self.table_options, names, !statement.uses_catalog));
-        let mut state = if statement.uses_catalog {
-            self.load_catalog_state()?
-        } else {
-            let builder = self.create_state().with_analyzer_rules(optimizer::list_analyzer_rules());
-            builder.with_optimizer_rules(optimizer::list_logical_rules()).build()
-        };
+        let mut state = self.create_state().build();
         let catalog = state.catalog_list().catalog(CATALOG_NAME).expect("`create_state` registers it");
         catalog.register_schema(SCHEMA_NAME, schema.clone())?;
-        // JSON names differ by case, so folding `eventId` could select the field `eventid`.
-        state.config_mut().options_mut().sql_parser.enable_ident_normalization = statement.uses_catalog;
         state.mark_start_execution();
         let mut syntax = statement.syntax.clone();
         let mut tables = Tables::new();
-        let query = if statement.uses_catalog { None } else { take_query(&mut syntax)? };
+        let query = take_query(&mut syntax)?;
         if let Some(query) = &query {
             for name in
                 state.resolve_table_references(&Statement::Statement(ast::Statement::Query(query.clone()).into()))?
             {
-                tables.extend(schema.table(name.table()).await?.map(|table| (name.table().to_owned(), table)));
+                let is_public = name.schema() == Some(SCHEMA_NAME);
+                let name = match name.schema() {
+                    Some(INFORMATION_SCHEMA) => format!("{INFORMATION_SCHEMA}.{}", name.table()),
+                    _ => name.table().to_owned(),
+                };
+                if statement.uses_catalog && !is_public && catalog::is_catalog_name(&name) {
+                    catalog::load_catalog_table(&name, &*schema, &mut tables).await?;
+                } else if let Some(table) = schema.table(&name).await? {
+                    tables.insert(name, Table::Provider(table));
+                }
             }
         }
         let plan = state.statement_to_plan(Statement::Statement(Box::new(syntax))).await?;
@@ -134,15 +135,6 @@ impl Engine {
         let catalogs = MemoryCatalogProviderList::new();
         catalogs.register_catalog(CATALOG_NAME.to_owned(), Arc::new(MemoryCatalogProvider::new()));
         SessionStateBuilder::new_from_existing(self.base_state.clone()).with_catalog_list(Arc::new(catalogs))
-    }
-
-    fn load_catalog_state(&self) -> Result<SessionState> {
-        if let Some(state) = self.catalog_state.get() {
-            return Ok(state.clone());
-        }
-        let context = SessionContext::new_with_state(self.create_state().build());
-        setup_pg_catalog(&context, CATALOG_NAME, EmptyContextProvider).map_err(|error| *error)?;
-        Ok(self.catalog_state.get_or_init(|| context.state()).clone())
     }
 }
 
@@ -162,7 +154,7 @@ pub struct QueryPlan {
     state: SessionState,
     /// DataFusion's plan of the statement without `query`.
     plan: LogicalPlan,
-    /// `None` for DESCRIBE, and for a statement on the catalog.
+    /// `None` for DESCRIBE.
     query: Option<Box<Query>>,
     tables: Tables,
     start_time: NaiveDateTime,
@@ -177,20 +169,15 @@ pub struct QueryOutput {
 impl QueryPlan {
     /// The type of each parameter, if its context implies one.
     pub fn list_parameter_types(&self) -> Result<Vec<Option<DataType>>> {
-        if let Some(query) = &self.query {
-            let binder = self.create_binder(None);
-            // A parameter that the client declares can make the statement valid, so binding its values reports errors.
-            if let Err(error) = binder.bind_statement(query)
-                && error.kind == ErrorKind::UndefinedColumn
-            {
-                return Err(error);
-            }
-            return Ok(binder.into_parameter_types().into_iter().map(|found| found.map(SqlType::to_arrow)).collect());
+        let Some(query) = &self.query else { return Ok(Vec::new()) };
+        let binder = self.create_binder(None);
+        // A parameter that the client declares can make the statement valid, so binding its values reports errors.
+        if let Err(error) = binder.bind_statement(query)
+            && error.kind == ErrorKind::UndefinedColumn
+        {
+            return Err(error);
         }
-        let types = self.plan.get_parameter_types()?;
-        let numbers = types.keys().filter_map(|name| name.strip_prefix('$')?.parse::<u16>().ok());
-        let numbers = 1..=numbers.max().unwrap_or(0);
-        Ok(numbers.map(|number| types.get(&format!("${number}")).cloned().flatten()).collect())
+        Ok(binder.into_parameter_types().into_iter().map(|found| found.map(SqlType::to_arrow)).collect())
     }
 
     fn create_binder<'a>(&'a self, parameters: Option<&'a [ScalarValue]>) -> Binder<'a> {
@@ -200,7 +187,7 @@ impl QueryPlan {
     /// A parameter of the type `Utf8` gets its type from its context, as a string literal does.
     fn bind_parameters(&self, parameters: &[ScalarValue]) -> Result<LogicalPlan> {
         let Some(query) = &self.query else {
-            return Ok(self.plan.clone().replace_params_with_values(&parameters.to_vec().into())?);
+            return Ok(self.plan.clone());
         };
         let plan = self.create_binder(Some(parameters)).bind_statement(query)?;
         Ok(match self.plan.clone() {

@@ -2,24 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
-use std::sync::LazyLock;
 
 use datafusion::sql::sqlparser::ast::{Expr, Select, Statement, Visit, Visitor};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::Token;
-use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 
-use super::syntax::{check_catalog_statement, rewrite_statement};
+use super::syntax::{find_catalog_tokens, rewrite_catalog_statement, rewrite_statement};
 use crate::error::{ErrorKind, Result, SqlError};
 
 pub const MAX_STATEMENT_BYTES: usize = 256 << 10;
 /// Planning cannot be cancelled, and its time grows faster than these.
 const MAX_EXPRESSION_DEPTH: usize = 256;
 pub(super) const MAX_TABLE_COUNT: usize = 256;
-
-static CATALOG_PARSER: LazyLock<PostgresCompatibilityParser> = LazyLock::new(PostgresCompatibilityParser::new);
 
 #[derive(Clone, Debug)]
 pub struct ParsedStatement {
@@ -35,33 +29,24 @@ pub fn parse_statements(text: &str) -> Result<Vec<ParsedStatement>> {
         return Err(ErrorKind::TooComplex.with_message(message));
     }
     let create_parser = || Parser::new(&PostgreSqlDialect {}).try_with_sql(text);
-    let uses_catalog = has_catalog_name(create_parser()?.into_tokens().into_iter().map(|token| token.token));
-    // That parser makes the catalog queries of tools run by replacing parts of them, such as a subquery with NULL.
-    let statements = if uses_catalog { CATALOG_PARSER.parse(text)? } else { create_parser()?.parse_statements()? };
+    let catalog_tokens = find_catalog_tokens(create_parser()?.into_tokens().into_iter().map(|token| token.token));
+    let uses_catalog = catalog_tokens.is_some();
+    let statements = match catalog_tokens {
+        Some(tokens) => Parser::new(&PostgreSqlDialect {}).with_tokens(tokens).parse_statements()?,
+        None => create_parser()?.parse_statements()?,
+    };
     let inspect_statement = |mut syntax: Statement| {
         let mut inspector = Inspector::default();
         if let ControlFlow::Break(error) = syntax.visit(&mut inspector) {
             return Err(error);
         }
         if uses_catalog {
-            check_catalog_statement(&syntax)?;
-        } else {
-            rewrite_statement(&mut syntax)?;
+            rewrite_catalog_statement(&mut syntax)?;
         }
+        rewrite_statement(&mut syntax)?;
         Ok(ParsedStatement { syntax, uses_catalog, unqualified_names: inspector.unqualified_names })
     };
     statements.into_iter().map(inspect_statement).collect()
-}
-
-fn has_catalog_name(tokens: impl Iterator<Item = Token>) -> bool {
-    let mut is_table_name = false;
-    tokens.filter(|token| !matches!(token, Token::Whitespace(_))).any(|token| {
-        let was_table_name = std::mem::take(&mut is_table_name);
-        let Token::Word(word) = token else { return false };
-        is_table_name = matches!(word.keyword, Keyword::FROM | Keyword::JOIN);
-        let name = word.value.to_ascii_lowercase();
-        name == "pg_catalog" || name == "information_schema" || was_table_name && name.starts_with("pg_")
-    })
 }
 
 impl ParsedStatement {

@@ -1,5 +1,6 @@
 //! The only functions, operators and casts that a statement can use. Each gives PostgreSQL's result or an error.
 
+mod catalog;
 mod json;
 mod kernel;
 mod numeric;
@@ -9,9 +10,12 @@ mod text;
 mod time;
 mod value;
 
+pub use catalog::{FIRST_USER_OID, get_type_oid};
 pub use kernel::{Kernel, Operation, build_array, create_scalar};
 pub use numeric::{MAX_SCALE, Numeric, NumericType, PARSED_TEXT_SCALE, check_float};
-pub use signatures::{AGGREGATES, FUNCTIONS, Function, INTERVAL_LENGTH, WINDOW_VALUE_CHECKS};
+pub use signatures::{
+    AGGREGATES, CATALOG_FUNCTIONS, FUNCTIONS, Function, INTERVAL_LENGTH, SINGLE_ROW_CHECK, WINDOW_VALUE_CHECKS,
+};
 pub use text::MAX_VALUE_BYTES;
 pub use time::{check_range, format_interval, format_time};
 pub use value::{SqlType, Value};

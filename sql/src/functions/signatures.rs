@@ -8,7 +8,7 @@ use chrono::NaiveDate;
 use super::numeric::{Numeric, check_divisor, check_float, check_integer, parse_float, parse_integer};
 use super::pattern::{Syntax, is_match, replace_matches};
 use super::value::{SqlType, Value};
-use super::{json, text, time};
+use super::{catalog, fail, json, text, time};
 use crate::error::Result;
 
 #[derive(Debug)]
@@ -58,6 +58,24 @@ pub static INTERVAL_LENGTH: &Function =
 pub static WINDOW_VALUE_CHECKS: &[Function] = define_functions! {
     "check"(a: Text) -> Text = text::check_window_value(a.len()).map(|()| &a[..])?;
     "check"(a: Bytea) -> Bytea = text::check_window_value(a.len()).map(|()| &a[..])?;
+};
+
+/// Takes the number of rows of a subquery for a value.
+pub static SINGLE_ROW_CHECK: &Function = &(define_functions! {
+    "single row"(a: Bigint) -> Boolean = if *a > 1 { fail("a subquery for a value has more than one row")? } else { *a == 1 };
+})[0];
+
+/// Only a statement on the catalog can have these names.
+pub static CATALOG_FUNCTIONS: &[Function] = define_functions! {
+    "pg_catalog.format_type"(a: Integer, b: Integer) -> Text = catalog::format_type(*a, *b)?;
+    "pg_catalog.to_regtype"(a: Text) -> Integer => catalog::find_type_oid(a)?;
+    "pg_catalog.parse_table_name"(a: Text) -> Text => catalog::parse_table_name(a)?;
+    "pg_catalog.regclass"(a: Text, b: Integer) -> Integer = catalog::resolve_relation(a, *b)?;
+    "pg_catalog.pg_get_userbyid"(a: Integer) -> Text = catalog::get_role_name(*a)?;
+    "pg_catalog.pg_encoding_to_char"(a: Integer) -> Text = catalog::get_encoding_name(*a)?;
+    "pg_catalog.pg_get_expr"(_a: Text, _b: Integer) -> Text = catalog::refuse_value("pg_get_expr")?;
+    "pg_catalog.pg_get_expr"(_a: Text, _b: Integer, _c: Boolean) -> Text = catalog::refuse_value("pg_get_expr")?;
+    "pg_catalog.array_to_string"(_a: Text, _b: Text) -> Text = catalog::refuse_value("array_to_string")?;
 };
 
 pub static FUNCTIONS: &[Function] = define_functions! {

@@ -73,7 +73,7 @@ pub async fn log_in<'a>(
     let permit = server.permits.try_acquire().map_err(|_| {
         ErrorKind::TooManyConnections.with_message(format!("--max-connections is {}", server.max_connections))
     })?;
-    let session = Session::new(server.engine.create_sibling(), Arc::new(nodes));
+    let session = Session::new(server.engine.clone(), Arc::new(nodes));
     session.apply_startup_parameters(&startup.parameters)?;
 
     let (_, secret_key) = RandomPidSecretKeyGenerator::default().generate(socket);

@@ -55,6 +55,8 @@ struct Transaction {
     /// The snapshot of the first query, if `is_repeatable`.
     position: Option<Position>,
     start_time: NaiveDateTime,
+    /// Drivers set one around their own queries. ROLLBACK TO is refused, so only the names are kept.
+    savepoint_names: Vec<String>,
 }
 
 impl Session {
@@ -85,10 +87,17 @@ impl Session {
 
     /// Whether [`Self::run_command`] runs `statement`, which then returns no rows.
     pub fn is_command(statement: &Statement) -> bool {
-        use Statement::{Commit, Deallocate, Reset, Rollback, Set, StartTransaction};
+        use Statement::{Commit, Deallocate, ReleaseSavepoint, Reset, Rollback, Savepoint, Set, StartTransaction};
         matches!(
             statement,
-            StartTransaction { .. } | Commit { .. } | Rollback { .. } | Set(_) | Reset(_) | Deallocate { .. }
+            StartTransaction { .. }
+                | Commit { .. }
+                | Rollback { .. }
+                | Set(_)
+                | Reset(_)
+                | Deallocate { .. }
+                | Savepoint { .. }
+                | ReleaseSavepoint { .. }
         )
     }
 
@@ -116,6 +125,7 @@ impl Session {
                     initial_settings,
                     is_repeatable,
                     position: None,
+                    savepoint_names: Vec::new(),
                     start_time: Utc::now().naive_utc(),
                 });
                 return Ok("BEGIN");
@@ -146,6 +156,22 @@ impl Session {
                     Reset::ConfigurationParameter(name) => state.settings.set_value(&name.to_string(), None)?,
                 }
                 return Ok("RESET");
+            }
+            Statement::Savepoint { name } | Statement::ReleaseSavepoint { name } => {
+                let Some(Transaction { savepoint_names, .. }) = &mut state.transaction else {
+                    return Err(ErrorKind::Planning.with_message("a savepoint needs a transaction block"));
+                };
+                let name =
+                    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() };
+                if matches!(statement, Statement::Savepoint { .. }) {
+                    savepoint_names.push(name);
+                    return Ok("SAVEPOINT");
+                }
+                let index = savepoint_names.iter().rposition(|other| *other == name);
+                savepoint_names.truncate(
+                    index.ok_or_else(|| ErrorKind::Planning.with_message(format!("there is no savepoint {name}")))?,
+                );
+                return Ok("RELEASE");
             }
             Statement::Deallocate { .. } => return Ok("DEALLOCATE"),
             _ => return Err(ErrorKind::Unsupported.with_message(format!("{statement} is not supported"))),

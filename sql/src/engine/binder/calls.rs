@@ -7,6 +7,7 @@ use datafusion::functions::core::expr_fn::{greatest, least};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
+use pgwire::api::auth::DefaultServerParameterProvider;
 
 use super::expressions::create_case;
 use super::{Binder, Scope};
@@ -14,8 +15,8 @@ use crate::engine::syntax::CALL_FUNCTION;
 use crate::engine::{CATALOG_NAME, SCHEMA_NAME};
 use crate::error::Result;
 use crate::functions::{
-    FUNCTIONS, Function, Kernel, MAX_SCALE, NumericType, Operation, PARSED_TEXT_SCALE, SqlType, Value,
-    format_signature, refuse,
+    CATALOG_FUNCTIONS, FUNCTIONS, Function, Kernel, MAX_SCALE, NumericType, Operation, PARSED_TEXT_SCALE, SqlType,
+    Value, format_signature, refuse,
 };
 
 /// A larger constant is computed when the statement runs, where it counts against the memory limit.
@@ -49,6 +50,10 @@ impl Binder<'_> {
             ("current_date", []) => self.cast(now(), SqlType::Date, scope),
             ("current_database", []) => Ok(create_text(CATALOG_NAME)),
             ("current_schema", []) => Ok(create_text(SCHEMA_NAME)),
+            ("version", []) => {
+                let server_version = DefaultServerParameterProvider::default().server_version;
+                Ok(create_text(&format!("PostgreSQL {server_version} (slotdb-sql {})", env!("CARGO_PKG_VERSION"))))
+            }
             ("coalesce", [_, ..]) => self.bind_coalesce(arguments, scope),
             ("nullif", [_, _]) => self.bind_nullif(arguments, scope),
             ("greatest" | "least", [_, ..]) => {
@@ -104,7 +109,8 @@ impl Binder<'_> {
     }
 
     fn call_overload(&self, name: &str, arguments: Vec<Expr>, scope: &Scope<'_>) -> Result<Expr> {
-        let overloads = Vec::from_iter(FUNCTIONS.iter().filter(|function| function.name == name));
+        let overloads =
+            Vec::from_iter(FUNCTIONS.iter().chain(CATALOG_FUNCTIONS).filter(|function| function.name == name));
         let signatures = Vec::from_iter(overloads.iter().map(|function| function.parameters));
         let (index, arguments) = self.choose_overload(name, &signatures, arguments, scope)?;
         self.call_function(overloads[index], arguments, scope)

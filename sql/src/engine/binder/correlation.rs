@@ -95,7 +95,7 @@ pub fn extract_from_aggregate(aggregate: Aggregate, names: &ColumnNames) -> Resu
 }
 
 /// If `term` equates a value of the subquery with one of the outer row, returns the former.
-pub fn find_inner_operand(term: &mut Expr) -> Option<&mut Expr> {
+fn find_inner_operand(term: &mut Expr) -> Option<&mut Expr> {
     let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq | Operator::IsNotDistinctFrom, right }) = term else {
         return None;
     };

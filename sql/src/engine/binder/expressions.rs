@@ -20,10 +20,11 @@ impl Binder<'_> {
         Ok(match expression {
             // See `mark_as_bound`.
             Expr::Alias(alias) => *alias.expr,
-            // Of DataFusion's ranks and of `string_agg`.
+            // Of DataFusion's ranks, of `string_agg` and of the catalog's export.
             Expr::Column(_) => match scope.get_arrow_type(&expression)? {
                 DataType::UInt64 => cast(expression, DataType::Int64),
-                DataType::LargeUtf8 => cast(expression, DataType::Utf8View),
+                DataType::Int16 => cast(expression, DataType::Int32),
+                DataType::Utf8 | DataType::LargeUtf8 => cast(expression, DataType::Utf8View),
                 _ => expression,
             },
             Expr::OuterReferenceColumn(..) => expression,

@@ -14,6 +14,7 @@ mod keys;
 mod names;
 mod queries;
 mod references;
+mod row_ids;
 mod select;
 mod subqueries;
 mod tables;
@@ -41,8 +42,13 @@ const MAX_EXPANDED_TABLE_COUNT: usize = 2 * super::statement::MAX_TABLE_COUNT;
 /// As in PostgreSQL. Each `*` of a nested query could multiply the columns.
 const MAX_COLUMN_COUNT: usize = 1664;
 
-/// The tables that a statement names.
-pub type Tables = HashMap<String, Arc<dyn TableProvider>>;
+/// The tables that a statement names. Only those of `information_schema` have the schema in their key.
+pub type Tables = HashMap<String, Table>;
+
+pub enum Table {
+    Provider(Arc<dyn TableProvider>),
+    View(Box<Query>),
+}
 
 pub struct Binder<'a> {
     state: &'a SessionState,

@@ -8,7 +8,7 @@ use datafusion::error::DataFusionError;
 use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{Cte, Ident};
 
-use crate::engine::{CATALOG_NAME, SCHEMA_NAME};
+use crate::engine::{CATALOG_NAME, INFORMATION_SCHEMA, SCHEMA_NAME};
 use crate::error::{ErrorKind, Result, SqlError};
 
 /// The names of a column in a select list.
@@ -111,7 +111,9 @@ pub fn find_column<'a>(columns: &'a [NamedColumn], table: Option<&str>, name: &s
 /// Removes the schema and the database from the name of a table.
 pub fn get_table_name(identifiers: &[Ident]) -> Result<&str> {
     match Vec::from_iter(identifiers.iter().map(|part| &part.value[..]))[..] {
-        [name] | [SCHEMA_NAME, name] | [CATALOG_NAME, SCHEMA_NAME, name] => Ok(name),
+        [name] | [SCHEMA_NAME | INFORMATION_SCHEMA, name] | [CATALOG_NAME, SCHEMA_NAME | INFORMATION_SCHEMA, name] => {
+            Ok(name)
+        }
         ref parts => Err(create_missing_table_error(&parts.join("."))),
     }
 }

@@ -1,19 +1,12 @@
 //! One SELECT, in the order in which its clauses apply.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-
-use datafusion::arrow::array::UInt64Array;
-use datafusion::arrow::datatypes::DataType;
-use datafusion::error::DataFusionError;
 use datafusion::functions_aggregate::expr_fn::first_value;
-use datafusion::logical_expr::{
-    ColumnarValue, Expr, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, SortExpr, Volatility,
-};
+use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
 use datafusion::sql::sqlparser::ast::{Distinct, OrderByExpr, Select, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::names::{Label, NamedColumn, Namespace, create_missing_table_error, get_table_name};
 use super::references::create_sort_key;
+use super::row_ids::append_row_ids;
 use super::tables::{Relation, list_identifiers};
 use super::{Binder, Scope, Selection};
 use crate::engine::operators::{create_filter, remove_duplicates};
@@ -139,8 +132,7 @@ impl Binder<'_> {
     ) -> Result<LogicalPlan> {
         self.bind_sort_keys(&mut order, &Scope { schema: input.schema() })?;
         // Each column has an aggregate of its own, and all of them must choose the same one of tied rows.
-        let row_id = ScalarUDF::from(RowId(Signature::nullary(Volatility::Volatile))).call(Vec::new());
-        order.push(Expr::from(self.names.append_columns(&mut input, [row_id])?.remove(0)).sort(true, false));
+        order.push(append_row_ids(&mut input, &self.names)?.sort(true, false));
         let mut calls = Vec::new();
         for value in remove_duplicates(outputs.to_vec()).into_iter().filter(|value| !keys.contains(value)) {
             let column = self.names.create_column("first");
@@ -148,30 +140,5 @@ impl Binder<'_> {
             calls.push(first_value(value, order.clone()).alias(column.name));
         }
         self.create_distinct(input, keys, calls)
-    }
-}
-
-/// Returns another number for each row.
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct RowId(Signature);
-
-impl ScalarUDFImpl for RowId {
-    fn name(&self) -> &str {
-        "row_id"
-    }
-
-    fn signature(&self) -> &Signature {
-        &self.0
-    }
-
-    fn return_type(&self, _types: &[DataType]) -> Result<DataType, DataFusionError> {
-        Ok(DataType::UInt64)
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue, DataFusionError> {
-        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        let row_count = call.number_rows as u64;
-        let first_id = NEXT_ID.fetch_add(row_count, Ordering::Relaxed);
-        Ok(ColumnarValue::Array(Arc::new(UInt64Array::from_iter_values(first_id..first_id + row_count))))
     }
 }

@@ -5,20 +5,24 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, ScalarValue};
-use datafusion::functions_aggregate::count::count;
-use datafusion::logical_expr::expr::{Exists, InSubquery};
+use datafusion::functions_aggregate::count::count_udaf;
+use datafusion::functions_window::row_number::row_number_udwf;
+use datafusion::logical_expr::expr::{Exists, InSubquery, WindowFunction};
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_binary, split_conjunction_owned};
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit,
+    Aggregate, BinaryExpr, Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, Window, lit,
 };
 
-use super::correlation::{extract_correlation, extract_from_aggregate, find_inner_operand};
+use super::correlation::{extract_correlation, extract_from_aggregate};
 use super::expressions::{create_case, mark_as_bound};
 use super::references::create_subquery;
+use super::row_ids::append_row_ids;
 use super::{Binder, Scope};
-use crate::engine::operators::{create_join, create_projection, has_all_columns, list_columns, replace_columns};
+use crate::engine::operators::{
+    create_filter, create_join, create_projection, has_all_columns, list_columns, replace_columns,
+};
 use crate::error::Result;
-use crate::functions::refuse;
+use crate::functions::{SINGLE_ROW_CHECK, refuse};
 
 /// DataFusion's name for the column of a mark join, which tells whether a row has a match.
 const MARK_NAME: &str = "mark";
@@ -27,8 +31,22 @@ impl Binder<'_> {
     /// Binds the condition of WHERE, HAVING or ON, for which false and NULL are the same. Its subqueries are joined to
     /// `inputs`. If there is only one input, it may lose rows that fail the condition.
     pub(super) fn bind_predicate(&self, inputs: &mut [LogicalPlan], condition: Expr) -> Result<Expr> {
-        let mut terms = Vec::new();
+        let has_subquery = |term: &Expr| {
+            term.exists(|part| Ok(matches!(part, Expr::Exists(_) | Expr::InSubquery(_) | Expr::ScalarSubquery(_))))
+        };
+        let (mut terms, mut later_terms) = (Vec::new(), Vec::new());
         for term in split_conjunction_owned(condition) {
+            if has_subquery(&term)? || term.contains_outer() { &mut later_terms } else { &mut terms }.push(term);
+        }
+        // The other terms come first, since a filter cannot move below every join of a subquery.
+        if let [input] = inputs
+            && !later_terms.is_empty()
+            && let Some(condition) = conjunction(terms.drain(..))
+        {
+            let condition = self.bind_condition(condition, &Scope { schema: input.schema() })?;
+            *input = create_filter(std::mem::take(input), Some(condition))?;
+        }
+        for term in later_terms {
             match (term, &mut *inputs) {
                 (Expr::Exists(Exists { subquery, negated }), [input]) if !subquery.outer_ref_columns.is_empty() => {
                     let join_type = if negated { JoinType::LeftAnti } else { JoinType::LeftSemi };
@@ -93,7 +111,7 @@ impl Binder<'_> {
                     self.rename_mark(input, join)?
                 }
                 Expr::ScalarSubquery(subquery) if !subquery.outer_ref_columns.is_empty() => {
-                    mark_as_bound(self.join_aggregate(choose_input(inputs, &subquery, None)?, subquery)?)
+                    mark_as_bound(self.join_value(choose_input(inputs, &subquery, None)?, subquery)?)
                 }
                 part => part,
             }))
@@ -110,9 +128,7 @@ impl Binder<'_> {
         join_type: JoinType,
     ) -> Result<Join> {
         let (subquery, terms) = extract_correlation(allow_duplicates(subquery), &self.names)?;
-        let terms = terms.into_iter().chain(term).map(|term| resolve_outer_columns(term, input.schema()));
-        let terms = terms.collect::<Result<_>>()?;
-        create_join(std::mem::take(input), subquery, join_type, terms)
+        join_on_outer_columns(input, subquery, join_type, terms.into_iter().chain(term))
     }
 
     fn join_members(&self, input: &mut LogicalPlan, test: InSubquery, join_type: JoinType) -> Result<Join> {
@@ -137,19 +153,31 @@ impl Binder<'_> {
         Ok(mark.into())
     }
 
-    /// Joins `input` to the aggregate of `subquery`, and returns the subquery's value for each row of that join.
-    fn join_aggregate(&self, input: &mut LogicalPlan, subquery: Subquery) -> Result<Expr> {
-        let (mut plan, value) = split_value(subquery);
+    /// Joins `input` to `subquery` without changing its rows, and returns the subquery's value for each of them.
+    fn join_value(&self, input: &mut LogicalPlan, subquery: Subquery) -> Result<Expr> {
+        let (plan, value) = split_value(subquery);
         let null = lit(ScalarValue::try_from(Scope { schema: plan.schema() }.get_arrow_type(&value)?)?);
-        let mut conditions = Vec::new();
-        if let LogicalPlan::Filter(having) = plan {
-            conditions.push(having.predicate);
-            plan = Arc::unwrap_or_clone(having.input);
+        let (mut conditions, mut source) = (Vec::new(), &plan);
+        while let LogicalPlan::Filter(having) = source {
+            conditions.insert(0, having.predicate.clone());
+            source = &having.input;
         }
-        let message = "a correlated subquery for a value must be an aggregate, grouped at most by the columns that it \
-                       compares with =; use a join";
-        let LogicalPlan::Aggregate(mut aggregate) = plan else { return refuse(message) };
-        let own_keys = aggregate.group_expr.clone();
+        let create_value = |conditions: Vec<Expr>| {
+            conditions
+                .into_iter()
+                .rfold(value, |value, condition| create_case(vec![condition], vec![value, null.clone()]))
+        };
+        let value = match source {
+            LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty() => {
+                self.join_aggregate(input, aggregate.clone(), create_value(conditions))?
+            }
+            _ => create_value(vec![self.join_single_row(input, plan)?]),
+        };
+        resolve_outer_columns(value, input.schema())
+    }
+
+    /// `aggregate` has no keys, so it has one row for each row of `input`. Returns `value` for that row.
+    fn join_aggregate(&self, input: &mut LogicalPlan, aggregate: Aggregate, value: Expr) -> Result<Expr> {
         // An outer row without a match gets NULL for every aggregate. That is right for all of them but `count`.
         let mut values_without_match = HashMap::new();
         for call in &aggregate.aggr_expr {
@@ -160,28 +188,42 @@ impl Binder<'_> {
                     .insert(column, create_case(vec![count.clone().is_null()], vec![lit(0_i64), count]));
             }
         }
-        if !own_keys.is_empty() {
-            // With GROUP BY, the subquery has no row then.
-            let column = self.names.create_column("count");
-            aggregate.aggr_expr.push(count(lit(1)).alias(&column.name));
-            conditions.insert(0, Expr::from(column).is_not_null());
-        }
-        let (plan, mut terms) = extract_from_aggregate(aggregate, &self.names)?;
-        let compared_keys = Vec::from_iter(terms.iter_mut().filter_map(|term| find_inner_operand(term).cloned()));
-        if !own_keys.iter().all(|key| compared_keys.contains(key)) {
-            return refuse(message);
-        }
-        let value = conditions
-            .into_iter()
-            .rfold(value, |value, condition| create_case(vec![condition], vec![value, null.clone()]));
-        let value = resolve_outer_columns(
-            replace_columns(value, |column| values_without_match.get(column).cloned())?,
-            input.schema(),
-        )?;
-        let terms = terms.into_iter().map(|term| resolve_outer_columns(term, input.schema())).collect::<Result<_>>()?;
-        *input = LogicalPlan::Join(create_join(std::mem::take(input), plan, JoinType::Left, terms)?);
-        Ok(value)
+        let (plan, terms) = extract_from_aggregate(aggregate, &self.names)?;
+        *input = LogicalPlan::Join(join_on_outer_columns(input, plan, JoinType::Left, terms)?);
+        replace_columns(value, |column| values_without_match.get(column).cloned())
     }
+
+    /// Keeps one match in `subquery` for each row of `input`. Returns a condition that tells whether there was one, and
+    /// fails if there were more.
+    fn join_single_row(&self, input: &mut LogicalPlan, subquery: LogicalPlan) -> Result<Expr> {
+        let (mut subquery, terms) = extract_correlation(subquery, &self.names)?;
+        let marker = Expr::from(self.names.append_columns(&mut subquery, [lit(true)])?.remove(0));
+        let row_id = append_row_ids(input, &self.names)?;
+        let join = LogicalPlan::Join(join_on_outer_columns(input, subquery, JoinType::Left, terms)?);
+        let [match_count, match_number] = ["count", "number"].map(|name| self.names.create_column(name));
+        let calls = [
+            (WindowFunction::new(count_udaf(), vec![marker]), &match_count),
+            (WindowFunction::new(row_number_udwf(), Vec::new()), &match_number),
+        ];
+        let calls = calls.map(|(mut call, column)| {
+            call.params.partition_by = vec![row_id.clone()];
+            Expr::from(call).alias(&column.name)
+        });
+        let window = LogicalPlan::Window(Window::try_new(calls.into(), Arc::new(join))?);
+        *input = create_filter(window, Some(Expr::from(match_number).eq(lit(1_u64))))?;
+        self.call_function(SINGLE_ROW_CHECK, vec![match_count.into()], &Scope { schema: input.schema() })
+    }
+}
+
+/// Takes `input`, whose columns are outer ones in `terms`.
+fn join_on_outer_columns(
+    input: &mut LogicalPlan,
+    subquery: LogicalPlan,
+    join_type: JoinType,
+    terms: impl IntoIterator<Item = Expr>,
+) -> Result<Join> {
+    let terms = terms.into_iter().map(|term| resolve_outer_columns(term, input.schema())).collect::<Result<_>>()?;
+    create_join(std::mem::take(input), subquery, join_type, terms)
 }
 
 /// Returns the rows of a subquery that has one column, and the value of that column.

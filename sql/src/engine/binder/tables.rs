@@ -15,7 +15,8 @@ use datafusion::sql::sqlparser::ast::{
 use super::names::{
     Label, NamedColumn, Namespace, create_missing_column_error, create_missing_table_error, find_column, get_table_name,
 };
-use super::{Binder, Scope, Selection};
+use super::{Binder, Scope, Selection, Table};
+use crate::engine::INFORMATION_SCHEMA;
 use crate::engine::operators::{create_filter, create_join, create_projection, list_columns};
 use crate::engine::syntax::{SERIES_FUNCTION, parse_series_bounds};
 use crate::error::{ErrorKind, Result};
@@ -119,7 +120,16 @@ impl Binder<'_> {
                 let selection = match (identifiers.len() == 1).then(|| outer.use_with_query(name)).flatten() {
                     Some((table, namespace)) => self.bind_with_query(table, &namespace)?,
                     None => {
-                        self.create_scan(name, self.tables.get(name).ok_or_else(|| create_missing_table_error(name))?)?
+                        let key = match &identifiers[..] {
+                            [.., schema, _] if schema.value == INFORMATION_SCHEMA => {
+                                &format!("{INFORMATION_SCHEMA}.{name}")
+                            }
+                            _ => name,
+                        };
+                        match self.tables.get(key).ok_or_else(|| create_missing_table_error(key))? {
+                            Table::Provider(table) => self.create_scan(name, table)?,
+                            Table::View(query) => self.bind_query(query, &Namespace::default())?,
+                        }
                     }
                 };
                 (selection, Some(name.to_owned()), alias)
@@ -155,7 +165,8 @@ impl Binder<'_> {
         let plan =
             LogicalPlanBuilder::scan(TableReference::bare(name), provider_as_source(table.clone()), None)?.build()?;
         let labels = plan.schema().fields().iter().map(|field| Label::new(field.name())).collect();
-        Ok(Selection { outputs: list_columns(&plan), labels, plan })
+        let outputs = self.bind_all(list_columns(&plan), &Scope { schema: plan.schema() })?;
+        Ok(Selection { outputs, labels, plan })
     }
 
     /// DataFusion's series is always of `bigint`.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, NullEquality};
+use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
     BinaryExpr, Expr, Join, JoinType, LogicalPlan, Operator, Projection, TableProviderFilterPushDown,
 };
@@ -130,8 +131,10 @@ fn push_through_join(join: Join, mut terms: Vec<Expr>, names: &ColumnNames) -> R
         input_terms[preserved_index] = extract_terms(&mut terms, schemas[preserved_index]);
         // For NOT IN, a NULL matters although it does not match.
         if !join.null_aware {
-            let mut derived_terms =
-                derive_terms(&Vec::from_iter(join_terms.iter().chain(&input_terms[preserved_index])))?;
+            let known_terms = list_known_terms([&join.left, &join.right][preserved_index]);
+            let mut derived_terms = derive_terms(&Vec::from_iter(
+                join_terms.iter().chain(&input_terms[preserved_index]).chain(known_terms),
+            ))?;
             input_terms[other_index] = extract_terms(&mut join_terms, schemas[other_index]);
             input_terms[other_index].extend(extract_terms(&mut derived_terms, schemas[other_index]));
         }
@@ -142,6 +145,19 @@ fn push_through_join(join: Join, mut terms: Vec<Expr>, names: &ColumnNames) -> R
     let join =
         Join { null_aware: join.null_aware, ..create_keyed_join(left, right, join.join_type, join_terms, names)? };
     create_filter(LogicalPlan::Join(join), combine_terms(terms))
+}
+
+/// Terms that are true for every row of `plan`.
+fn list_known_terms(plan: &LogicalPlan) -> Vec<&Expr> {
+    use JoinType::{Left, LeftAnti, LeftMark, LeftSemi};
+    match plan {
+        LogicalPlan::Filter(filter) => [split_conjunction(&filter.predicate), list_known_terms(&filter.input)].concat(),
+        LogicalPlan::Projection(projection) => list_known_terms(&projection.input),
+        LogicalPlan::Join(Join { join_type: Left | LeftSemi | LeftAnti | LeftMark, left, .. }) => {
+            list_known_terms(left)
+        }
+        _ => Vec::new(),
+    }
 }
 
 /// The operands of `term` in the order of the inputs, if it equates a value of one input with a value of the other.

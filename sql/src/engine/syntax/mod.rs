@@ -3,17 +3,19 @@
 
 mod catalog;
 mod clauses;
+mod empty_queries;
 mod expressions;
 mod names;
 mod with_queries;
 
 use std::ops::ControlFlow;
 
-pub use catalog::check_catalog_statement;
+pub use catalog::{TABLE_LIST, find_catalog_tokens, parse_view, rewrite_catalog_statement};
 pub use clauses::{SERIES_FUNCTION, parse_series_bounds};
 use datafusion::sql::sqlparser::ast::{
     Expr, LimitClause, Query, Select, Statement, TableFactor, Value, VisitMut, VisitorMut,
 };
+pub use empty_queries::EMPTY_TABLES;
 
 use crate::error::{Result, SqlError};
 use crate::functions::refuse;
@@ -24,12 +26,14 @@ pub const CALL_FUNCTION: &str = "call";
 pub fn rewrite_statement(statement: &mut Statement) -> Result<()> {
     match statement {
         Statement::Explain { statement, .. } => rewrite_statement(statement),
-        Statement::Query(query) => {
-            with_queries::check_repeated_uses(query)?;
-            query.visit(&mut Rewriter::default()).break_value().map_or(Ok(()), Err)
-        }
+        Statement::Query(query) => rewrite_query(query),
         _ => Ok(()),
     }
+}
+
+fn rewrite_query(query: &mut Query) -> Result<()> {
+    with_queries::check_repeated_uses(query)?;
+    query.visit(&mut Rewriter::default()).break_value().map_or(Ok(()), Err)
 }
 
 pub fn remove_parentheses(mut expression: &Expr) -> &Expr {

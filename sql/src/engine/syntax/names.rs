@@ -61,7 +61,7 @@ fn get_default_name(expression: &Expr) -> &'static str {
     }
 }
 
-fn find_item_name(item: &SelectItem) -> Option<String> {
+pub fn find_item_name(item: &SelectItem) -> Option<String> {
     match item {
         SelectItem::UnnamedExpr(expression) => find_implicit_name(expression),
         SelectItem::ExprWithAlias { alias, .. } => Some(alias.value.clone()),
