@@ -23,7 +23,7 @@ pub const SEGMENT_DIRECTORY: &str = "segments";
 pub const SEGMENT_LIFETIME_MS: u64 = 10_000;
 /// The size of the values that one batch references.
 pub const MAX_REFERENCED_BYTES: usize = 32 << 20;
-/// A block ends with the value that takes it to this size.
+/// A block ends with the value that takes it to this size, and before a value of this size.
 const BLOCK_BYTES: usize = 16 << 10;
 
 /// A name has one content. `Display` gives its path below the database's prefix.
@@ -123,7 +123,7 @@ pub fn encode_segment(values: &[Value]) -> (Bytes, Vec<ValueLocation>) {
         let is_json = matches!(value, Value::Json(_));
         locations.push(ValueLocation { block: Extent::default(), is_json, offset, byte_count });
         block.extend_from_slice(value.as_bytes());
-        if block.len() >= BLOCK_BYTES || index + 1 == values.len() {
+        if block.len() >= BLOCK_BYTES || values.get(index + 1).is_none_or(|next| next.as_bytes().len() >= BLOCK_BYTES) {
             let stored = compressor.compress(&block);
             let extent = create_extent(object.len() as u64, stored);
             locations[first_index..].iter_mut().for_each(|location| location.block = extent);
@@ -142,7 +142,7 @@ pub fn decode_block(stored: &[u8], extent: Extent) -> Result<Bytes, DecodeError>
 }
 
 /// The value of each of `references`. `get_stored_block` gives the range of a reference's block in its segment, and
-/// is called once for each block.
+/// is called once for each block. The values retain at most twice their total size.
 pub fn decode_values(
     references: &[ValueReference],
     mut get_stored_block: impl FnMut(&ValueReference) -> Result<Bytes, SegmentError>,
@@ -155,8 +155,13 @@ pub fn decode_values(
         let first = &references[block_indexes[0]];
         let convert_error = |error| SegmentError::Damaged(first.segment, error);
         let block = decode_block(&get_stored_block(first)?, first.location.block).map_err(convert_error)?;
+        let used_bytes: usize = block_indexes.iter().map(|index| references[*index].get_byte_count()).sum();
         for &index in block_indexes {
             values[index] = references[index].location.get_value(&block).map_err(convert_error)?;
+            if 2 * used_bytes < block.len() {
+                let (Value::Json(bytes) | Value::Bytes(bytes)) = &mut values[index];
+                *bytes = Bytes::copy_from_slice(bytes);
+            }
         }
     }
     Ok(values)
@@ -181,6 +186,15 @@ mod tests {
         assert_eq!(NAME.to_string(), "segments/00000000000000001234-00000000000000ab-7");
         assert_eq!(SegmentName::parse_path(&NAME.to_string()), Some(NAME));
         assert_eq!(SegmentName::parse_path("segments/1234-ab-7"), None);
+    }
+
+    #[test]
+    fn small_value_neither_shares_a_block_with_a_large_one_nor_retains_its_own() {
+        let (object, locations) = encode_segment(&[300, 10_000, 1_000_000].map(|size| vec![1; size].into()));
+        assert!(locations[0].block == locations[1].block && locations[1].block != locations[2].block);
+        let value = read_values(&object, &locations[..1]).unwrap().remove(0);
+        let (Value::Json(bytes) | Value::Bytes(bytes)) = value;
+        assert_eq!(bytes.try_into_mut().unwrap().capacity(), 300);
     }
 
     #[test]

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use slotdb_format::limits::MAX_INTENT_BYTES;
 use slotdb_format::model::json::Document;
 use slotdb_format::model::{Key, Submission, Value};
 use slotdb_format::segment::encode_segment;
@@ -15,6 +16,10 @@ use crate::Catalog;
 use crate::catalog::Table;
 use crate::catalog::index::Index;
 use crate::sequencer::compute_payload_hash;
+
+/// The index keys of one submission end with the row that takes them to this size, so that it fits a frame beside its
+/// unfolded inserts. The leader loads the values of any further rows.
+const MAX_FORWARDED_KEY_BYTES: usize = MAX_INTENT_BYTES / 2;
 
 pub struct BuiltSegment {
     pub object: Bytes,
@@ -63,10 +68,15 @@ fn take_values(
     let operation = &mut submission.intent.operation;
     let keyed = operation.get_transaction().filter(|transaction| transaction.idempotency_key.is_some());
     let (payload_hash, first_index) = (keyed.map(compute_payload_hash), values.len());
+    let mut key_bytes = 0;
     for (mutation_index, table, key, value) in operation.iter_separable_rows(min_value_bytes) {
         let value = std::mem::replace(value, Value::Json(Bytes::new()));
-        let table = catalog.get_table(table).ok().filter(|table| !table.indexes.is_empty());
+        let table = catalog
+            .get_table(table)
+            .ok()
+            .filter(|table| !table.indexes.is_empty() && key_bytes < MAX_FORWARDED_KEY_BYTES);
         let index_keys = table.map(|table| create_index_keys(table, key, &value)).unwrap_or_default();
+        key_bytes += index_keys.iter().map(|index_key| index_key.key.len()).sum::<usize>();
         separated.push(SeparatedValue { mutation_index, location: Default::default(), index_keys });
         values.push(value);
     }

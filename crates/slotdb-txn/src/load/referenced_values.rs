@@ -19,8 +19,8 @@ use crate::base_reads::select_load_priority;
 #[derive(Clone, Default)]
 pub(super) struct LoadedValues {
     values: HashMap<ValueReference, Value>,
-    /// The [`KeyHash`] of each row for which a value has been read.
-    row_hashes: HashSet<u64>,
+    /// A load has read the value of a stored row.
+    has_row_value: bool,
 }
 
 /// What one attempt of an operation read by reference, or could not read.
@@ -71,11 +71,12 @@ impl Loader<'_> {
         self.loaded.0.as_ref().is_some_and(|data| !data.values.values.is_empty() && !data.is_truncated)
     }
 
-    /// The rows whose values are missing although an earlier load has read them, since they have been written again.
-    pub fn iter_replaced_rows(&self) -> impl Iterator<Item = KeyHash> {
-        let is_loaded =
-            |hash: &KeyHash| self.loaded.0.as_ref().is_some_and(|data| data.values.row_hashes.contains(&hash.0));
-        self.needs.values.missing.iter().filter_map(compute_row_hash).filter(is_loaded)
+    /// The rows whose values are missing although an earlier load has read those of all rows that its attempt asked for.
+    /// They have usually been written since.
+    pub fn iter_rewritten_rows(&self) -> impl Iterator<Item = KeyHash> {
+        let is_repeat = self.loaded.0.as_ref().is_some_and(|data| data.values.has_row_value && !data.is_truncated);
+        let missing = if is_repeat { &self.needs.values.missing[..] } else { &[] };
+        missing.iter().filter_map(|request| request.row.as_ref()).map(|(key, _)| KeyHash::new(key.keyspace, &key.key))
     }
 }
 
@@ -121,12 +122,8 @@ impl ValueNeeds {
             let (Value::Json(bytes) | Value::Bytes(bytes)) = &mut value;
             *bytes = Bytes::copy_from_slice(bytes);
             loaded.values.insert(request.reference, value);
-            loaded.row_hashes.extend(compute_row_hash(request).map(|hash| hash.0));
+            loaded.has_row_value |= request.row.is_some();
         }
         Ok(())
     }
-}
-
-fn compute_row_hash(request: &ValueRequest) -> Option<KeyHash> {
-    request.row.as_ref().map(|(key, _)| KeyHash::new(key.keyspace, &key.key))
 }

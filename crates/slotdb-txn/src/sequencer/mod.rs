@@ -207,7 +207,11 @@ impl Sequencer {
                         (view.probe, view.separated) = (self.validate_probe(probe), separated);
                         request_rows(&mut view, &intent.operation);
                     }
-                    self.contended_rows.insert_rows(loader.iter_replaced_rows(), self.get_batch_time(time));
+                    if loader.iter_rewritten_rows().next().is_some() {
+                        let time = self.get_batch_time(time);
+                        self.contended_rows.insert_rows(loader.iter_rewritten_rows(), time);
+                        self.contended_rows.insert_operation(&self.catalog, &intent.0.operation, time);
+                    }
                     return Err(Deferral::Load(loader.into_request(self.state.get_checkpoint())));
                 }
             }

@@ -201,7 +201,7 @@ impl Sequencer {
             && (condition.times.as_ref().is_none_or(|times| times.contains(&time))
                 || is_planted(PlantedBug::IgnorePreparedTime))
             && !self.has_conflict(prepared, entry_index)
-            && !self.contended_rows.affects_entry(entry)
+            && !self.contended_rows.affects_entry(entry, time)
             && !self.is_writer_retired(intent_id)
             && self.writers.is_known_new(intent_id);
         if is_valid {

@@ -60,7 +60,7 @@ impl View<'_, '_> {
         key: &StateKey,
         new: StoredValue<LoggedValue>,
     ) -> Result<StoredValue<LoggedValue>, Deferred> {
-        match new.get_reference().is_some() && self.contended_rows.contains_row(key, self.time) {
+        match new.get_reference().is_some() && self.contended_rows.contains_row(key.keyspace, &key.key, self.time) {
             true => new.try_map_value(|value| self.load_written_value(value).map(LoggedValue::Inline)),
             false => Ok(new),
         }

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::executor::block_on;
 use slotdb_format::ids::{EpochId, NodeId, Sequence};
+use slotdb_format::limits::{MAX_FRAME_BYTES, MAX_UNFOLDED_BYTES};
 use slotdb_format::log::SealedBatch;
 use slotdb_format::model::*;
 use slotdb_format::segment::{SEGMENT_LIFETIME_MS, SegmentName};
@@ -203,21 +204,78 @@ fn a_scan_reads_only_the_values_of_its_page_and_in_one_request() {
     }
 }
 
+/// Commits `operation` within `max_load_count` loads, and returns their number. During each, the result of `create_write`
+/// for its number is sequenced.
+fn commit_beside_writes(
+    database: &mut TestDatabase,
+    operation: Operation,
+    max_load_count: i64,
+    create_write: impl Fn(i64) -> Mutation,
+) -> i64 {
+    let intent = create_intent(9, 1, 0, operation);
+    let submission = EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent });
+    let (mut loaded, mut load_count) = (LoadedRecords::default(), 0);
+    while let Err(request) = database.sequencer.sequence_forwarded(&submission, &loaded, database.time) {
+        load_count += 1;
+        assert!(load_count <= max_load_count, "the operation needs more than {max_load_count} loads");
+        loaded = block_on(request.execute()).unwrap();
+        database.submit(write_rows([create_write(load_count)]));
+    }
+    database.commit_all();
+    assert_eq!(database.get_verdict(submission.get_id()).outcome, Outcome::Committed);
+    load_count
+}
+
+#[test]
+fn field_checks_finish_although_each_load_is_followed_by_a_put_of_another_checked_row() {
+    let mut database = create_database();
+    database.commit(write_rows((0..50).map(|key| put_seat(key, r#"{"a":1}"#))));
+    let condition = Condition::Field { path: "a".into(), comparison: Comparison::Equal, operand: "1".into() };
+    let checks = (0..50).map(|key| check_seat(key, condition.clone())).collect();
+    let operation = create_transaction(checks, [put_seat(99, "{}")]);
+    commit_beside_writes(&mut database, operation, 3, |key| put_seat(key, r#"{"a":1}"#));
+}
+
+#[test]
+fn a_range_deletion_finishes_although_each_load_is_followed_by_a_new_row_in_its_range() {
+    let mut database = create_database();
+    database.commit(create_index("seats", "a", false));
+    database.commit(write_rows([put_seat((7, 0), r#"{"a":1}"#)]));
+    let deletion = MutationKind::DeleteRange(RangeDeletion { range: KeyRange::prefix(7), limit: None }.into());
+    let operation = write_rows([mutate_seat(Key::from_encoded(Default::default()), deletion)]);
+    commit_beside_writes(&mut database, operation, 4, |number| put_seat((7, number), r#"{"a":1}"#));
+    database.commit(write_rows([put_seat((8, 0), r#"{"a":1}"#)]));
+    assert_eq!(count_last_references(&database), 1);
+    assert_eq!(database.scan_keys("seats", Some("a"), KeyRange::all()), [Key::from((8, 0))]);
+}
+
+#[test]
+fn forwarded_index_keys_fit_a_frame_and_do_not_change_the_verdict() {
+    for (row_count, is_valid) in [(200, true), (1000, false)] {
+        let mut database = create_database();
+        for name in (0..16).map(|number| number.to_string().into()) {
+            let (table, paths) = ("seats".into(), vec!["title".into()]);
+            database.commit(Operation::CreateIndex { table, name, paths, is_unique: false });
+        }
+        let rows = (0..row_count).map(|key| put_seat(key, &format!(r#"{{"title":"{}"}}"#, "t".repeat(2000))));
+        let forwarded = separate_operation(&mut database, 1, write_rows(rows));
+        assert!(forwarded.as_bytes().len() < MAX_FRAME_BYTES - MAX_UNFOLDED_BYTES);
+        database.sequence_forwarded(&forwarded);
+        database.commit_all();
+        match is_valid {
+            true => assert_eq!(database.scan_keys("seats", Some("15"), KeyRange::all()).len(), 200),
+            false => assert_invalid(database.get_verdict(forwarded.get_id()), "bytes of rows and index entries"),
+        }
+    }
+}
+
 /// Each load of the row's value finds that a later put has replaced it.
 #[test]
 fn an_update_of_a_row_that_is_replaced_during_each_load_finishes() {
     let mut database = create_database();
     database.commit(write_rows([put_seat(1, r#"{"a":0}"#)]));
-    let intent = create_intent(9, 1, 0, write_rows([update_seat(1, "b", "1")]));
-    let update = EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent });
-    let (mut loaded, mut load_count) = (LoadedRecords::default(), 0);
-    while let Err(request) = database.sequencer.sequence_forwarded(&update, &loaded, database.time) {
-        load_count += 1;
-        assert!(load_count <= 3, "the update needs more than 3 loads");
-        loaded = block_on(request.execute()).unwrap();
-        database.submit(write_rows([put_seat(1, &format!(r#"{{"a":{load_count}}}"#))]));
-    }
-    database.commit_all();
+    let create_put = |number| put_seat(1, &format!(r#"{{"a":{number}}}"#));
+    let load_count = commit_beside_writes(&mut database, write_rows([update_seat(1, "b", "1")]), 3, create_put);
     assert_eq!(database.get_text("seats", 1).unwrap(), format!(r#"{{"a":{load_count},"b":1}}"#));
     database.time.0 += SEGMENT_LIFETIME_MS + 1;
     database.commit(write_rows([put_seat(1, "[]")]));
