@@ -1,5 +1,5 @@
-//! Lets a restore reach every position that does not need a damaged object: a checkpoint, a table, a list of archive
-//! objects or the floor.
+//! Lets a restore reach every position that does not need a damaged or missing object: a checkpoint, a table or a
+//! list of archive objects. It also replaces a damaged floor.
 //!
 //! Invariants:
 //! - A node derives checkpoint `n` from `n - 1`, and the floor of `n` keeps every slot after that parent. The object `n - 1`
@@ -117,7 +117,7 @@ pub(crate) async fn find_readable_checkpoint(
         Ok(newest) => return Ok(ReadableCheckpoint { record: newest.record, damage: None }),
         Err(error) => error,
     };
-    let Some(path) = get_damaged_path(&error) else { return Err(error) };
+    let Some(path) = get_unreadable_path(&error) else { return Err(error) };
     let (floor, _) = read_floor(source).await?;
     if path != get_checkpoint_path(floor.checkpoint_number) {
         return Err(error);
@@ -218,8 +218,7 @@ async fn find_intact_run(
             record => runs.push(record?),
         }
     }
-    // All runs of one backup have the same start.
-    if runs.array_windows().any(|[left, right]| left.get_oldest_head() != right.get_oldest_head()) {
+    if !is_one_backup(&runs) {
         return Err(StorageError::InvalidArgument("its checkpoints are those of several backups".to_owned()));
     }
     runs.sort_by_key(|record| record.history.archive.get_end().map(|end| end.position));
@@ -240,6 +239,18 @@ async fn find_intact_run(
             .ok_or(StorageError::InvalidArgument(message));
     }
     Err(StorageError::InvalidArgument("the backup has no other checkpoint with a log".to_owned()))
+}
+
+/// Whether checkpoints that two of `runs` both retain link them all. Their starts differ if a run has expired history.
+fn is_one_backup(runs: &[CheckpointRecord]) -> bool {
+    let list_heads =
+        |run: &CheckpointRecord| Vec::from_iter(run.iter_retained().map(|checkpoint| checkpoint.cursor.head));
+    let mut unlinked = Vec::from_iter(runs.iter().map(list_heads));
+    let mut linked_heads = unlinked.pop().unwrap_or_default();
+    while let Some(head) = linked_heads.pop() {
+        linked_heads.extend(unlinked.extract_if(.., |heads| heads.contains(&head)).flatten());
+    }
+    unlinked.is_empty()
 }
 
 fn get_unreadable_path(error: &StorageError) -> Option<&str> {

@@ -64,7 +64,7 @@ impl Prober {
             (Err(error), Some((damage, scanner))) if error == *damage => {
                 Ok((scanner.get_cursor(), scanner.get_cursor()))
             }
-            (Err(StorageError::Damaged { .. }), _) => {
+            (Err(StorageError::Damaged { .. } | StorageError::Missing { .. }), _) => {
                 let checkpoint = find_readable_checkpoint(client, None).await?;
                 let cursor = checkpoint.record.cursor;
                 let scanner = LogScanner::new(client.clone(), cursor, UncopiedBatches::Ignore);

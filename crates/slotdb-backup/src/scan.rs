@@ -10,9 +10,19 @@ use slotdb_history::UncopiedBatches;
 use crate::find_log_goal;
 use slotdb_store::{HistoryScanner, ObjectClient};
 
+/// As [`create_strict_scanner`], but the values of a segment that stays missing or damaged become markers.
+pub(super) fn create_scanner(
+    client: &ObjectClient,
+    newest: CheckpointRecord,
+    start: LogHead,
+    uncopied_batches: UncopiedBatches,
+) -> HistoryScanner {
+    create_strict_scanner(client, newest, start, uncopied_batches).mark_lost_values()
+}
+
 /// Uses `uncopied_batches` unless `client` ignores zonal buckets. The scan of a growing log ends too, after every write
 /// that was acknowledged before the call.
-pub(super) fn create_scanner(
+pub(super) fn create_strict_scanner(
     client: &ObjectClient,
     newest: CheckpointRecord,
     start: LogHead,

@@ -23,7 +23,7 @@ use tokio::sync::Mutex;
 use super::inbox::{list_inbox, read_objects};
 use super::legacy_clock::verify_time_lags;
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
-use super::scan::create_scanner;
+use super::scan::create_strict_scanner;
 use crate::seal::count_abort_lists;
 use slotdb_store::parse_url_path;
 use slotdb_store::{LogScanner, ObjectClient, UncopiedBatches};
@@ -166,7 +166,7 @@ async fn verify_log(
     newest: CheckpointRecord,
 ) -> Result<(RangeInclusive<Position>, Option<Position>), StorageError> {
     let start = newest.get_oldest_head();
-    let mut scanner = create_scanner(client, newest.clone(), start, UncopiedBatches::Include);
+    let mut scanner = create_strict_scanner(client, newest.clone(), start, UncopiedBatches::Include);
     let end =
         verify_chain(&newest, start.position, async || Ok(scanner.read_batch().await?.map(|batch| batch.get_head())))
             .await?;

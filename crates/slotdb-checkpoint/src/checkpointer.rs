@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::collections::HashSet;
 use slotdb_format::ids::Position;
 use slotdb_format::log::{CommittedBatch, LogCursor, LogHead};
@@ -96,6 +97,10 @@ impl Checkpointer {
         layers: &[Arc<SealedLayer>],
     ) -> Result<Option<Publication>, StorageError> {
         let Newest { record: parent, floor_condition } = read_newest(bucket).await?;
+        let pool = self.flush_queue.pool.clone();
+        if let Some(newest_layer) = layers.last() {
+            pool.segments.policy.observe_log(parent.cursor.head.time, newest_layer.get_catalog().get_cluster_version());
+        }
         let max_run_count = self.engine.get_run_writer().get_config().max_run_count;
         let max_job_count = max_run_count.saturating_sub(parent.decode_manifest()?.runs.len());
         let Some(FlushPlan { layers, own_batches, outputs, end }) =
@@ -107,8 +112,7 @@ impl Checkpointer {
         let (cursor, catalog) = (advance_cursor(parent.cursor, last_layer.get_cursor()), last_layer.get_catalog());
         let (flushed_runs, flushed_spans): (Vec<_>, Vec<_>) =
             outputs.into_iter().map(|output| (output.run, output.spans)).unzip();
-        let (flushed_spans, worker) = (flushed_spans.concat(), self.flush_queue.pool.worker.clone());
-        let inlining = worker.inline_batches(own_batches);
+        let (flushed_spans, inlining) = (flushed_spans.concat(), pool.inline_batches(own_batches));
         let batches = self.flush_queue.start_offered_jobs_until(end, parent.number.next(), inlining).await?;
 
         let mut history = parent.history.clone();
@@ -162,6 +166,8 @@ impl Checkpointer {
             }
         }
 
+        written.state.has_early_markers |=
+            catalog.get_cluster_version() < ClusterVersion::V6 && pool.segments.policy.has_declared_loss();
         check_generations(&parent, &written.state)?;
         if written.state.tables != parent.engine.tables {
             history.tables_changed_at = cursor.head.position;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{CheckpointNumber, Position};
 use slotdb_format::log::{CommittedBatch, LogCursor, LogHead};
 use slotdb_format::time::Timestamp;
@@ -112,6 +113,8 @@ impl Engine {
         let mut written = self.write_tree(parent, changes.sources, flushed_runs, tree_head).await?;
         written.state.next_due_at = changes.is_sweep_pending.then_some(head.time).or(written.state.next_due_at);
         written.state.has_hashed_keys |= changes.has_hashed_keys;
+        written.state.has_early_markers = catalog.get_cluster_version() < ClusterVersion::V6
+            && (written.state.has_early_markers || batches.iter().any(|batch| batch.batch.entries.has_lost_values()));
         Ok(WrittenState { swept_position: changes.swept_position, ..written })
     }
 
@@ -169,6 +172,7 @@ fn create_state(
         metadata: manifest.encode(),
         next_due_at,
         has_hashed_keys: parent.engine.has_hashed_keys,
+        has_early_markers: parent.engine.has_early_markers,
     }
 }
 

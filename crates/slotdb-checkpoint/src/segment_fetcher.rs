@@ -1,6 +1,8 @@
 //! Reads referenced values: from this node's memory, from the node that wrote their segment, or from the bucket.
 //!
-//! One call makes at most one request for each segment. A segment never changes, so a cached range is never stale.
+//! A flush that finds a segment missing or damaged also asks every other node for a copy.
+//!
+//! Otherwise one call makes at most one request for each segment. A segment never changes, so a cached range is never stale.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared, ready};
+use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use slotdb_format::codec::DecodeError;
@@ -25,11 +28,17 @@ const MAX_CONCURRENT_READS: usize = 128;
 /// Reads a range of a segment from the memory of its writer. It gives `None` soon if that node lacks it or is silent.
 pub type SegmentPeers = Box<dyn Fn(SegmentName, Range<u64>) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
 
+/// Asks every other node for a range of a segment, and gives each copy as it arrives. An error means that the segment's
+/// writer is a member and has not answered.
+pub type CopySearch =
+    Box<dyn Fn(SegmentName, Range<u64>) -> BoxStream<'static, Result<Bytes, SegmentError>> + Send + Sync>;
+
 type RangeRead = Shared<BoxFuture<'static, Result<Bytes, SegmentError>>>;
 
 pub struct SegmentFetcher {
     store: Arc<dyn ArchiveStore>,
     peers: OnceLock<SegmentPeers>,
+    copy_search: OnceLock<CopySearch>,
     cache: Mutex<RangeCache>,
 }
 
@@ -45,12 +54,17 @@ struct RangeCache {
 impl SegmentFetcher {
     pub fn new(store: Arc<dyn ArchiveStore>, cache_bytes: u64) -> Arc<Self> {
         let cache = Mutex::new(RangeCache { max_bytes: cache_bytes, ..RangeCache::default() });
-        Arc::new(Self { store, peers: OnceLock::new(), cache })
+        Arc::new(Self { store, peers: OnceLock::new(), copy_search: OnceLock::new(), cache })
     }
 
     /// Only the first call counts.
     pub fn set_peers(&self, peers: SegmentPeers) {
         self.peers.get_or_init(|| peers);
+    }
+
+    /// Only the first call counts.
+    pub fn set_copy_search(&self, copy_search: CopySearch) {
+        self.copy_search.get_or_init(|| copy_search);
     }
 
     /// Keeps a segment that this node has written.
@@ -83,23 +97,41 @@ impl SegmentFetcher {
     /// `references` are those of one segment, in order.
     async fn read_segment(
         &self,
-        references: &[ValueReference],
+        references: Vec<ValueReference>,
         priority: ReadPriority,
     ) -> Result<Vec<Value>, SegmentError> {
         let (name, get_range) =
             (references[0].segment, |reference: &ValueReference| reference.location.block.get_range());
         let range = references.iter().map(get_range).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
-        let (start, read) = self.start_read(name, range.expect("there is a reference"), priority);
-        let result = read.await.and_then(|bytes| {
+        let range = range.expect("there is a reference");
+        let decode_range = |bytes: Bytes, start| {
             let truncated = SegmentError::Damaged(name, DecodeError::Truncated);
-            decode_values(references, |reference| {
+            decode_values(&references, |reference| {
                 select_range(&bytes, start, get_range(reference)).ok_or(truncated.clone())
             })
-        });
-        if result.is_err() {
-            self.cache.lock().remove_segment(name);
+        };
+        let (start, read) = self.start_read(name, range.clone(), priority);
+        let mut error = match read.await.and_then(|bytes| decode_range(bytes, start)) {
+            Ok(values) => return Ok(values),
+            Err(error) => error,
+        };
+        self.cache.lock().remove_ranges(name, &range);
+        // Any other read waits for the checkpoint of that flush.
+        let is_searched = priority == ReadPriority::Background && !matches!(error, SegmentError::Unavailable(_));
+        let Some(copy_search) = self.copy_search.get().filter(|_| is_searched) else { return Err(error) };
+        let mut copies = copy_search(name, range.clone());
+        while let Some(copy) = copies.next().await {
+            match copy.map(|bytes| decode_range(bytes, range.start)) {
+                Ok(Ok(values)) => {
+                    tracing::warn!(%error, "a flush uses the copy in the memory of another node");
+                    return Ok(values);
+                }
+                // That node has read the damaged object.
+                Ok(Err(_)) => {}
+                Err(no_answer) => error = no_answer,
+            }
         }
-        result
+        Err(error)
     }
 
     /// The read of a range that contains `range`, and its offset in the segment. Background work reads each range once
@@ -138,23 +170,30 @@ impl SegmentReader for SegmentFetcher {
         references: &'a [ValueReference],
         priority: ReadPriority,
     ) -> BoxFuture<'a, Result<Vec<Value>, SegmentError>> {
-        async move {
-            let mut indexes = Vec::from_iter(0..references.len());
-            indexes.sort_unstable_by_key(|index| references[*index]);
-            let sorted = Vec::from_iter(indexes.iter().map(|index| references[*index]));
-            let groups = sorted.chunk_by(|first, second| first.segment == second.segment).enumerate();
-            let reads = Vec::from_iter(groups.map(|(group_index, group)| async move {
-                Ok::<_, SegmentError>((group_index, self.read_segment(group, priority).await?))
-            }));
-            let mut groups: Vec<_> = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READS).try_collect().await?;
-            groups.sort_unstable_by_key(|(group_index, _)| *group_index);
-            let mut values = vec![Value::Bytes(Bytes::new()); references.len()];
-            let sorted_values = groups.into_iter().flat_map(|(_, values)| values);
-            indexes.into_iter().zip(sorted_values).for_each(|(index, value)| values[index] = value);
-            Ok(values)
-        }
-        .boxed()
+        read_groups(references, |reference| reference.segment, move |group| self.read_segment(group, priority)).boxed()
     }
+}
+
+/// The values of `references`, in order. It calls `read_group` concurrently with each run of the sorted references
+/// that has one result of `get_group_id`.
+pub(crate) async fn read_groups<Id: PartialEq, F: Future<Output = Result<Vec<Value>, SegmentError>>>(
+    references: &[ValueReference],
+    get_group_id: fn(&ValueReference) -> Id,
+    read_group: impl Fn(Vec<ValueReference>) -> F,
+) -> Result<Vec<Value>, SegmentError> {
+    let mut indexes = Vec::from_iter(0..references.len());
+    indexes.sort_unstable_by_key(|index| references[*index]);
+    let groups = indexes.chunk_by(|left, right| get_group_id(&references[*left]) == get_group_id(&references[*right]));
+    let reads = Vec::from_iter(groups.map(|group| {
+        let read = read_group(group.iter().map(|index| references[*index]).collect());
+        async move { Ok::<_, SegmentError>((group, read.await?)) }
+    }));
+    let mut results = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READS);
+    let mut values = vec![Value::Bytes(Bytes::new()); references.len()];
+    while let Some((group, group_values)) = results.try_next().await? {
+        group.iter().zip(group_values).for_each(|(index, value)| values[*index] = value);
+    }
+    Ok(values)
 }
 
 impl RangeCache {
@@ -170,6 +209,13 @@ impl RangeCache {
         while let Some(oldest) = self.segments.keys().next().copied().filter(|_| self.byte_count > self.max_bytes) {
             self.remove_segment(oldest);
         }
+    }
+
+    /// Removes the ranges that contain `range`. The segment's others may be its last copies.
+    fn remove_ranges(&mut self, name: SegmentName, range: &Range<u64>) {
+        let Some(ranges) = self.segments.get_mut(&name) else { return };
+        let removed = ranges.extract_if(.., |(cached, _)| cached.start <= range.start && range.end <= cached.end);
+        self.byte_count -= removed.map(|(cached, _)| cached.end - cached.start).sum::<u64>();
     }
 
     fn remove_segment(&mut self, name: SegmentName) -> Vec<(Range<u64>, RangeRead)> {
@@ -269,6 +315,41 @@ mod tests {
         reader.set_peers(Box::new(move |name, range| ready(writer.find_cached_range(name, range)).boxed()));
         assert_eq!(store.count_reads(&reader, &cached_rows[1..], ReadPriority::Interactive), 0);
         assert_eq!(store.count_reads(&reader, &evicted_rows[1..], ReadPriority::Interactive), 1);
+    }
+
+    #[test]
+    fn flush_uses_the_first_intact_copy_and_waits_for_a_silent_writer() {
+        let store = Arc::new(CountingStore::default());
+        let (name, object, rows) = store.add_segment(1);
+        let block = rows[0].0.location.block.get_range();
+        let intact = object.slice(block.start as usize..block.end as usize);
+        let (damaged, silent) = (intact.slice(1..), SegmentError::Unavailable("no answer".to_owned()));
+        let cases = [
+            (vec![Ok(damaged.clone()), Err(silent.clone()), Ok(intact)], Some(Ok(vec![rows[0].1.clone()]))),
+            (vec![Err(silent.clone()), Ok(damaged.clone())], Some(Err(silent))),
+            (vec![Ok(damaged)], None),
+        ];
+        let store_errors = [SegmentError::Damaged(name, DecodeError::Truncated), SegmentError::Missing(name)];
+        store.objects.lock().insert(name.to_string(), object.slice(..block.end as usize - 1));
+        for store_error in store_errors {
+            for (copies, expected) in cases.clone() {
+                let fetcher = SegmentFetcher::new(store.clone(), 1 << 20);
+                fetcher.set_copy_search(Box::new(move |_, _| stream::iter(copies.clone()).boxed()));
+                let result = block_on(fetcher.read_values(&[rows[0].0], ReadPriority::Background));
+                assert_eq!(result, expected.unwrap_or(Err(store_error.clone())));
+            }
+            store.objects.lock().clear();
+        }
+    }
+
+    #[test]
+    fn failed_read_keeps_the_other_cached_ranges_of_its_segment() {
+        let store = Arc::new(CountingStore::default());
+        let (fetcher, (.., rows)) = (SegmentFetcher::new(store.clone(), 1 << 20), store.add_segment(1));
+        store.count_reads(&fetcher, &rows[..1], ReadPriority::Interactive);
+        store.objects.lock().clear();
+        block_on(fetcher.read_values(&[rows[2].0], ReadPriority::Interactive)).unwrap_err();
+        assert_eq!(store.count_reads(&fetcher, &rows[..1], ReadPriority::Background), 1, "the failed GET");
     }
 
     #[test]

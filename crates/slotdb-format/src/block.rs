@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{BorrowedBytes, DecodeError, append_value, take_value};
 use crate::ids::{KeyspaceId, Position};
 use crate::key_prefix::KeyPrefix;
+use crate::lost_value::is_lost_text;
 use crate::model::{Key, KeyRange, Row, Value};
 use crate::segment::ValueReference;
 use crate::stored_value::{EffectValue, LoggedValue, StoredValue};
@@ -166,6 +167,7 @@ pub struct RowBlock {
     keyspaces: Box<[(KeyspaceId, usize)]>,
     has_separated_records: bool,
     has_referenced_records: bool,
+    has_lost_values: bool,
     has_only_permanent_rows: bool,
 }
 
@@ -192,6 +194,7 @@ pub struct RowBlockBuilder {
     entries: Vec<Entry>,
     keyspaces: Vec<(KeyspaceId, usize)>,
     has_referenced_records: bool,
+    has_lost_values: bool,
 }
 
 impl RowBlock {
@@ -207,6 +210,7 @@ impl RowBlock {
     /// Indexes `bytes`, the encoded entries of `keyspace` in ascending key order, without copying them.
     pub fn decode(keyspace: KeyspaceId, bytes: Bytes) -> Result<Self, DecodeError> {
         let (mut entries, mut has_separated_records, mut rest) = (Vec::with_capacity(64), false, &bytes[..]);
+        let mut has_lost_values = false;
         while !rest.is_empty() {
             let offset = bytes.len() - rest.len();
             let (BorrowedBytes(key), encoded) = take_value(rest)?;
@@ -216,7 +220,9 @@ impl RowBlock {
                 let (record, rest) = take_value::<SeparatedRecord>(encoded)?;
                 (record.with_value(&[]).get_visible_until(), rest)
             } else {
-                take_value::<RecordRef<'_>>(encoded).map(|(record, rest)| (record.get_visible_until(), rest))?
+                let (record, rest) = take_value::<RecordRef<'_>>(encoded)?;
+                has_lost_values |= record.is_lost();
+                (record.get_visible_until(), rest)
             };
             entries.push(Entry::new(key, visible_until, offset));
         }
@@ -229,6 +235,7 @@ impl RowBlock {
             has_only_permanent_rows,
             has_separated_records,
             has_referenced_records: false,
+            has_lost_values,
         })
     }
 
@@ -239,6 +246,13 @@ impl RowBlock {
     #[inline]
     pub fn has_referenced_records(&self) -> bool {
         self.has_referenced_records
+    }
+
+    /// The first of `indexes` that is a row at log time `time` and has a lost value. The block holds its values.
+    #[inline]
+    pub fn find_lost_row(&self, mut indexes: Range<usize>, time: Timestamp) -> Option<usize> {
+        let is_lost = |index: &usize| time < self.get_visible_until(*index) && self.get_record_ref(*index).is_lost();
+        self.has_lost_values.then(|| indexes.find(is_lost))?
     }
 
     pub fn get_entry_count(&self) -> usize {
@@ -413,11 +427,13 @@ impl RowBlockBuilder {
             entries: Vec::with_capacity(entry_count),
             keyspaces: Vec::with_capacity(1),
             has_referenced_records: false,
+            has_lost_values: false,
         }
     }
 
     /// Entries are appended in ascending order of keyspace and key.
     pub fn append_entry(&mut self, keyspace: KeyspaceId, key: &[u8], record: RecordRef<'_>) {
+        self.has_lost_values |= record.is_lost();
         self.append_encoded(keyspace, key, record.get_visible_until(), record);
     }
 
@@ -443,6 +459,7 @@ impl RowBlockBuilder {
             keyspaces: self.keyspaces.into(),
             has_separated_records: false,
             has_referenced_records: self.has_referenced_records,
+            has_lost_values: self.has_lost_values,
         }
     }
 }
@@ -472,6 +489,12 @@ impl<'a> RecordRef<'a> {
             Self::Tombstone { version } => Some(RecordHeader { version, expires_at: None, value_bytes: None }),
             Self::Removed => None,
         }
+    }
+
+    /// Whether the value is the marker of a lost one.
+    #[inline]
+    pub fn is_lost(self) -> bool {
+        matches!(self, Self::Json { value, .. } if is_lost_text(value.0))
     }
 
     /// The record is a row at the log times before this one.

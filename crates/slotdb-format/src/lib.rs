@@ -14,6 +14,7 @@ pub mod latency;
 pub mod legacy;
 pub mod limits;
 pub mod log;
+pub mod lost_value;
 pub mod model;
 pub mod planted_bugs;
 pub mod retry;

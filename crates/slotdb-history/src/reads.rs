@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use slotdb_checkpoint::{CheckpointRecord, RetainedTables, SegmentFetcher, StorageError};
+use slotdb_checkpoint::{BatchFilter, CheckpointRecord, RetainedTables, SegmentFetcher, StorageError};
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogHead, LogPoint};
 use slotdb_format::model::{
@@ -19,6 +19,7 @@ use slotdb_txn::{Catalog, ChangePage, Snapshot, check_key_erasure, find_key_resu
 use crate::cache::RecentItems;
 use crate::changes::read_changes;
 use crate::key_filter::KeyFilter;
+use crate::legacy_inserts::check_legacy_inserts;
 use crate::ports::HistoryBucket;
 use crate::recent_batches::RecentBatches;
 use crate::replays::{PastSnapshot, Replays, Selection, select_keys};
@@ -33,6 +34,8 @@ pub struct History<B> {
     source: HistorySource<B>,
     replays: Replays,
     recent_batches: RecentItems<tokio::sync::Mutex<RecentBatches<B>>>,
+    /// The times that have passed [`check_legacy_inserts`].
+    checked_times: RecentItems<Timestamp>,
     step_bytes: usize,
     retained_tables: tokio::sync::Mutex<RetainedTables>,
 }
@@ -49,7 +52,8 @@ impl<B: HistoryBucket> History<B> {
     /// One read of a watch examines about `step_bytes` of the log. It must be positive.
     pub fn new(client: B, cache: Arc<TableCache>, step_bytes: usize) -> Self {
         let (source, replays) = (HistorySource::new(client), Replays::new(cache));
-        Self { source, replays, recent_batches: RecentItems::new(), step_bytes, retained_tables: Default::default() }
+        let (recent_batches, checked_times) = (RecentItems::new(), RecentItems::new());
+        Self { source, replays, recent_batches, checked_times, step_bytes, retained_tables: Default::default() }
     }
 
     /// Limits the memory of one replay, by default to 1 GiB.
@@ -166,11 +170,33 @@ impl<B: HistoryBucket> History<B> {
             let result = QueryResult::IsCommitted(head == logged.into());
             return Ok(ReadResponse { position: logged.position, time: logged.time, result });
         }
+        if let LogPoint::Time(time) = point {
+            self.check_time(time).await.map_err(to_request_error)?;
+        }
         let read = |snapshot, scan_range| execute_query(snapshot, scan_range, request);
         match self.read_at(point, |catalog| select_keys(query, catalog), read).await? {
             Some(response) => self.read_rejected_row(request, response).await,
             None => self.read_index_page(point, request).await?.ok_or_else(|| self.create_size_error()),
         }
+    }
+
+    /// Fails if the state at `time` could omit an insert that release 0.3.0 had acknowledged.
+    async fn check_time(&self, time: Timestamp) -> Result<(), StorageError> {
+        // A later checkpoint may retain `time`, although the start of its replay is given up.
+        let resolved = match self.replays.read_point(&self.source, LogPoint::Time(time)).await {
+            Err(StorageError::Missing { .. } | StorageError::NotRetained { .. }) => {
+                self.source.refresh_newest().await?;
+                self.replays.read_point(&self.source, LogPoint::Time(time)).await?
+            }
+            result => result?,
+        };
+        if resolved.catalog.may_lack_legacy_insert() && self.checked_times.find_item(|other| *other == time).is_none() {
+            let (newest, base) = (self.source.get_newest(), (resolved.head.position, &resolved.catalog));
+            let create_scanner = |start| self.source.create_scanner(start, BatchFilter::default());
+            check_legacy_inserts(&self.source.client, &newest, base, time, create_scanner).await?;
+            self.checked_times.insert_item(time);
+        }
+        Ok(())
     }
 
     /// If `response` is an idempotency key's rejection, repeats `request` on a replay that has the rejected row too.
@@ -190,7 +216,7 @@ impl<B: HistoryBucket> History<B> {
 
     /// Completes the `page` of the watch `query`.
     async fn read_previous_rows(&self, query: &Query, page: ChangePage) -> Result<ReadResponse, RequestError> {
-        let Some(position) = page.get_previous_position() else { return Ok(page.into_response()) };
+        let Some(position) = page.get_previous_position() else { return page.into_response() };
         let keys = page.get_unread_keys();
         // The pages of a watch share a replay of its whole ranges.
         for key_count in [None].into_iter().chain(list_row_counts(keys.len()).into_iter().map(Some)) {
@@ -203,7 +229,7 @@ impl<B: HistoryBucket> History<B> {
             let load_previous = |snapshot: Snapshot, _| {
                 let mut page = page.clone();
                 page.truncate_unread_keys(key_count.unwrap_or(keys.len()));
-                async move { page.load_previous(&snapshot, &mut |_| true).await.map(|()| page.into_response()) }
+                async move { page.load_previous(&snapshot, &mut |_| true).await.and_then(|()| page.into_response()) }
             };
             if let Some(response) = self.read_at(LogPoint::Position(position), select, load_previous).await? {
                 return Ok(response);

@@ -9,17 +9,19 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use slotdb_checkpoint::{
-    ArchiveReader, ArchiveScan, BatchFilter, CheckpointRecord, SegmentFetcher, StorageError, get_checkpoint_path,
-    read_newest,
+    ArchiveReader, ArchiveScan, BatchFilter, CheckpointRecord, LostValueReader, SegmentFetcher, StorageError,
+    get_checkpoint_path, read_newest,
 };
 use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::{Position, SlotNumber};
 use slotdb_format::log::{CommittedBatch, LogCursor, LogHead, LogPoint};
+use slotdb_format::segment::SegmentName;
 use slotdb_lsm::segments::SegmentReader;
 
 use crate::inlining::InliningScanner;
 use crate::log_scan::{LogScanner, UncopiedBatches};
 use crate::ports::HistoryBucket;
+use crate::segment_losses::ScanLossPolicy;
 
 pub struct HistoryScanner<B> {
     client: B,
@@ -27,6 +29,8 @@ pub struct HistoryScanner<B> {
     segment_reader: Arc<dyn SegmentReader>,
     /// The caller reads no value.
     keeps_references: bool,
+    /// `None` if a missing or damaged segment fails the scan.
+    loss_policy: Option<ScanLossPolicy>,
     newest: Arc<CheckpointRecord>,
     filter: BatchFilter,
     uncopied_batches: UncopiedBatches,
@@ -49,6 +53,7 @@ impl<B: HistoryBucket> HistoryScanner<B> {
         Self {
             segment_reader: SegmentFetcher::new(Arc::new(client.clone()), 0),
             keeps_references: false,
+            loss_policy: None,
             client,
             reader,
             newest,
@@ -93,6 +98,14 @@ impl<B: HistoryBucket> HistoryScanner<B> {
     #[must_use]
     pub fn keep_references(self) -> Self {
         Self { keeps_references: true, ..self }
+    }
+
+    /// The scan waits for a missing or damaged segment, and then returns markers for the values that it cannot read.
+    #[must_use]
+    pub fn mark_lost_values(self) -> Self {
+        let policy = ScanLossPolicy::default();
+        let segment_reader = Arc::new(LostValueReader { segments: self.segment_reader, policy: policy.clone() });
+        Self { segment_reader, loss_policy: Some(policy), ..self }
     }
 
     /// The end of the entries that were returned or skipped.
@@ -153,6 +166,10 @@ impl<B: HistoryBucket> HistoryScanner<B> {
                 Ok(Some(batch)) if batch.get_head().position <= self.head.position => continue,
                 Ok(Some(batch)) => batch.copy_after(self.head.position),
                 Ok(None) => break,
+                Err(error) if let Some(name) = find_unreadable_segment(&error) => {
+                    self.handle_unreadable_segment(name, error).await?;
+                    continue;
+                }
                 Err(error @ (StorageError::Missing { .. } | StorageError::NotRetained { .. })) => {
                     // Garbage collection deletes nothing that a checkpoint needs which is read afterwards.
                     if matches!(error, StorageError::Missing { .. })
@@ -174,6 +191,25 @@ impl<B: HistoryBucket> HistoryScanner<B> {
             return Ok(batch.inspect(|batch| self.head = batch.get_head()));
         }
         Ok(None)
+    }
+
+    /// Prepares the next attempt, or fails with `error`. The archive of a later checkpoint may have the values of `name`.
+    async fn handle_unreadable_segment(&mut self, name: SegmentName, error: StorageError) -> Result<(), StorageError> {
+        let newer = match read_newest(&self.client).await {
+            Ok(newest) => Some(newest.record).filter(|record| record.number != self.newest.number),
+            // No checkpoint follows one that is unreadable.
+            Err(StorageError::Missing { .. } | StorageError::Damaged { .. }) => None,
+            Err(error) => return Err(error),
+        };
+        match (newer, &self.loss_policy) {
+            (Some(record), policy) => {
+                policy.iter().for_each(ScanLossPolicy::restart_timeout);
+                (self.newest, self.source) = (Arc::new(record), None);
+            }
+            (None, Some(policy)) => policy.wait_for_retry(&self.client, name).await,
+            (None, None) => return Err(error),
+        }
+        Ok(())
     }
 
     fn has_reached_goal(&self) -> bool {
@@ -219,4 +255,9 @@ impl<B: HistoryBucket> HistoryScanner<B> {
         let keyspaces = if self.keeps_references { Some(Vec::new()) } else { self.filter.keyspaces.clone() };
         Ok(Source::Slots(Box::new(InliningScanner::new(scanner, self.segment_reader.clone(), after, keyspaces)), end))
     }
+}
+
+fn find_unreadable_segment(error: &StorageError) -> Option<SegmentName> {
+    let (StorageError::Missing { path } | StorageError::Damaged { path, .. }) = error else { return None };
+    SegmentName::parse_path(path)
 }

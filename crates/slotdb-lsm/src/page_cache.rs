@@ -164,7 +164,7 @@ impl CachedPage {
         cached
     }
 
-    /// `None` if the layers cannot give the changes cheaply. The page is then invalid.
+    /// `None` if the layers cannot give the changes cheaply, or if one has a lost value. The page is then invalid.
     fn apply_changes(&mut self, request: &ScanRequest, layers: &[Arc<Layer>], position: Position) -> Option<()> {
         let oldest_index = layers.iter().position(|layer| layer.start_position <= self.position)?;
         let skipped_count = usize::from(oldest_index > 0 && is_planted(PlantedBug::CachedPageSkipsSealedLayer));
@@ -174,7 +174,8 @@ impl CachedPage {
                 let visible_until = record.get_visible_until();
                 encoded.clear();
                 if visible_until > Timestamp(0) {
-                    (self.bytes.len() + record.get_header()?.value_bytes? <= 2 * MAX_CACHED_BYTES).then_some(())?;
+                    let byte_count = self.bytes.len() + record.get_header()?.value_bytes?;
+                    (byte_count <= 2 * MAX_CACHED_BYTES && !record.is_lost()).then_some(())?;
                     encoded = append_value(&(BorrowedBytes(key), record), encoded);
                 }
                 let compare_key = |row: &RowLocation| match self.is_reverse {

@@ -74,7 +74,7 @@ impl ValueSource {
         Self { segments, base, base_position, has_missing_segment: AtomicBool::new(false) }
     }
 
-    /// Whether a read has found that the segment of a row does not exist. Only a newer checkpoint can have its value.
+    /// Whether a read has found that the segment of a row is missing or damaged. Only a newer checkpoint can have its value.
     pub fn has_missing_segment(&self) -> bool {
         self.has_missing_segment.load(Relaxed)
     }
@@ -123,7 +123,8 @@ impl ValueSource {
 
     fn record_error(&self, error: SegmentError, requests: &[ValueRequest]) -> LoadError {
         let has_row = |name| requests.iter().any(|request| request.row.is_some() && request.reference.segment == name);
-        self.has_missing_segment.fetch_or(matches!(error, SegmentError::Missing(name) if has_row(name)), Relaxed);
+        let is_missing = matches!(error, SegmentError::Missing(name) | SegmentError::Damaged(name, _) if has_row(name));
+        self.has_missing_segment.fetch_or(is_missing, Relaxed);
         error.into()
     }
 }

@@ -147,11 +147,13 @@ pub(crate) struct BatchSource<B> {
     scanner: Option<HistoryScanner<B>>,
     /// The batches up to here come from the history, which gives them with their values even if a segment is collected.
     pub min_queued_position: Position,
+    /// The nodes of `bucket` are running, and only their checkpoints decide that a value is lost.
+    pub has_running_nodes: bool,
 }
 
 impl<B: HistoryBucket> BatchSource<B> {
     pub fn new(bucket: B, queue: BatchQueue, start: LogHead) -> Self {
-        Self { bucket, queue, head: start, scanner: None, min_queued_position: Position(0) }
+        Self { bucket, queue, head: start, scanner: None, min_queued_position: Position(0), has_running_nodes: false }
     }
 
     pub async fn wait_for_batch(&mut self) {
@@ -185,7 +187,10 @@ impl<B: HistoryBucket> BatchSource<B> {
         }
         let mut scanner = match self.scanner.take() {
             Some(scanner) => scanner,
-            None => HistoryScanner::open(self.bucket.clone(), self.head, UncopiedBatches::Ignore).await?,
+            None => {
+                let scanner = HistoryScanner::open(self.bucket.clone(), self.head, UncopiedBatches::Ignore).await?;
+                if self.has_running_nodes { scanner } else { scanner.mark_lost_values() }
+            }
         };
         let committed = scanner.read_batch().await?;
         self.scanner = Some(scanner);

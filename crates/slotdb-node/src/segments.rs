@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::task::SpawnExt;
-use slotdb_cluster::wire::requests::read_from_writer;
+use slotdb_cluster::wire::requests::{read_from_writer, search_copies};
 use slotdb_cluster::{Input, OperationId, SegmentJob};
 use slotdb_format::segment::SegmentName;
 use slotdb_format::store::StoreResponse;
@@ -28,6 +28,10 @@ impl Segments {
         let peer_client = context.peer_client.clone();
         fetcher.set_peers(Box::new(move |name, range| {
             read_from_writer(&*peer_client, name, range, |timeout| async move { tokio::time::sleep(timeout).await })
+        }));
+        let peer_client = context.peer_client.clone();
+        fetcher.set_copy_search(Box::new(move |name, range| {
+            search_copies(&*peer_client, name, range, |timeout| async move { tokio::time::sleep(timeout).await })
         }));
         Self { context, fetcher, threads: None }
     }

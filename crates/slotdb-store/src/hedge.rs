@@ -19,8 +19,8 @@ use parking_lot::Mutex;
 use slotdb_format::latency::LatencyEstimator;
 use tokio::time::Instant;
 
-use crate::bucket::join_chunks;
 use crate::bucket::rate_limits::RateLimiter;
+use crate::bucket::{is_range_past_end, join_chunks};
 
 const EARLY_ATTEMPT_COUNT: u32 = 3;
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -45,7 +45,11 @@ impl GetHedger {
         let (mut chunks, mut stall_timeout) = (Vec::new(), MAX_HEDGE_DELAY);
         while !range.is_empty() {
             let start_attempt = || store.get_opts(path, GetOptions::new().with_range(Some(range.clone())));
-            let response = self.run_hedged(limiter, start_attempt).await?;
+            let response = match self.run_hedged(limiter, start_attempt).await {
+                // The caller reports a truncated object as damaged, and no retry repairs that.
+                Err(error) if is_range_past_end(&error) => break,
+                result => result?,
+            };
             range.end = response.range.end;
             let mut body = response.into_stream();
             while let Ok(chunk) = tokio::time::timeout(stall_timeout, body.next()).await {

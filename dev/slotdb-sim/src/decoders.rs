@@ -117,7 +117,7 @@ fn evaluate_request(request: &ClientRequest) {
             // Either may be an error, for example for an unknown table.
             let _result = match &request.query {
                 query @ (Query::Changes { .. } | Query::Watch(_)) => {
-                    snapshot.collect_changes(query, &[]).map(slotdb_txn::ChangePage::into_response)
+                    snapshot.collect_changes(query, &[]).and_then(slotdb_txn::ChangePage::into_response)
                 }
                 query => block_on(snapshot.execute_query(query, &request.unfolded)),
             };

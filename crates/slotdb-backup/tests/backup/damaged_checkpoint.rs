@@ -55,6 +55,43 @@ async fn every_position_is_restored_without_the_newest_checkpoint() {
 }
 
 #[tokio::test]
+async fn a_missing_checkpoint_is_replaced_like_a_damaged_one() {
+    let (mut database, store) = (create_database(2).await, Arc::new(InMemory::new()) as Arc<dyn ObjectStore>);
+    let backup = ObjectClient::new(store.clone());
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+    let end = run_increments(&mut database, &backup).await;
+    database.write_batches(1).await;
+    for store in [&database.store, &store] {
+        store.delete(&damage_newest_checkpoint(store).await.into()).await.unwrap();
+    }
+    for position in [Some(Position(1)), Some(end), None] {
+        assert_restored(&database, &database.client, position).await;
+    }
+    assert_restored(&database, &backup, Some(end)).await;
+}
+
+#[tokio::test]
+async fn a_backup_that_has_expired_history_is_restored_up_to_its_last_intact_run() {
+    let (mut database, store) = (create_database(1).await, Arc::new(InMemory::new()) as Arc<dyn ObjectStore>);
+    let backup = ObjectClient::new(store.clone());
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+    let mut ends = Vec::new();
+    // Each run adds a checkpoint and 103 s. The second gives up the history before the first.
+    for retention in [None, Some(Duration::from_secs(100)), None] {
+        database.write_batches(100).await;
+        database.run_rounds(1).await;
+        extend_backup(&database.client, &backup, retention, &drop).await.unwrap();
+        ends.push(database.cursor.head.position);
+    }
+    let record = read_newest(&backup).await.unwrap().record;
+    assert_eq!(Vec::from_iter(record.iter_retained().map(|checkpoint| checkpoint.cursor.head.position)), ends);
+    damage_newest_checkpoint(&store).await;
+    for position in [ends[0], ends[0].next(), ends[1]] {
+        assert_restored(&database, &backup, Some(position)).await;
+    }
+}
+
+#[tokio::test]
 async fn a_damaged_checkpoint_revives_no_purged_history() {
     let mut database = create_database(2).await;
     let purge_position = database.cursor.head.position;

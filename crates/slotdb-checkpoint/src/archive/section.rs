@@ -29,8 +29,10 @@ pub(super) fn encode_block(batches: &[CommittedBatch]) -> Bytes {
     let byte_count: usize = batches.iter().map(|batch| batch.get_byte_count() + size_of::<BatchHeader>()).sum();
     let bytes = batches.iter().fold(Vec::with_capacity(byte_count), append_batch);
     // A backup's archive continues past its checkpoint, so that checkpoint's envelope does not stop an earlier release.
-    let version =
-        batches.iter().filter_map(|batch| ClusterVersion::find_in_batch(&batch.batch)).max().unwrap_or_default();
+    let raised_versions = batches.iter().filter_map(|batch| ClusterVersion::find_in_batch(&batch.batch));
+    let marker_version =
+        batches.iter().any(|batch| batch.batch.entries.has_lost_values()).then_some(ClusterVersion::V6);
+    let version = raised_versions.chain(marker_version).max().unwrap_or_default();
     encode_object_of_version(
         ObjectKind::Archive,
         version.get_envelope_version(),

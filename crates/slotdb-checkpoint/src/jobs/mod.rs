@@ -2,12 +2,14 @@
 //!
 //! - `flush_queue` divides the sealed layers into ranges, and keeps their jobs from one checkpoint to the next.
 //! - `pool` selects a node for each job, and repeats a job that fails or is overdue.
+//! - `losses` decides when an attempt on this node gives up a segment.
 //! - `worker` executes a job, and `message` encodes it for another node.
 //!
 //! A job reads immutable objects, and creates objects under new names. Only a checkpoint makes those reachable, so a
 //! job that is late, repeated or from a former checkpointer leaves only garbage. See `journal/jobs.md`.
 
 mod flush_queue;
+mod losses;
 mod message;
 mod pool;
 mod slots;

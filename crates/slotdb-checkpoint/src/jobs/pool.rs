@@ -15,14 +15,18 @@ use futures::future::{BoxFuture, Either, pending, select};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use slotdb_format::codec::decode_value;
+use slotdb_format::log::CommittedBatch;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Instant;
 use slotdb_lsm::compaction::{MergeDispatcher, MergeJob, TableRun};
-use slotdb_lsm::table::TableError;
+use slotdb_lsm::segments::inline_batches;
+use slotdb_lsm::table::{ReadPriority, TableError};
 
+use super::losses::FlushLossPolicy;
 use super::message::{FlushJob, Job, JobOutput, JobResponse};
 use super::slots::{JobKind, Node, SLOT_COUNTS, Slots};
 use super::{JobNetwork, JobWorker};
+use crate::lost_values::LostValueReader;
 use crate::ports::StorageError;
 
 /// A job has up to this many attempts on other nodes.
@@ -39,6 +43,8 @@ const SUSPENSION_MS: u64 = 30 * CHECK_INTERVAL_MS;
 
 pub(crate) struct JobPool {
     pub worker: JobWorker,
+    /// For the flushes on this node.
+    pub segments: LostValueReader<FlushLossPolicy>,
     network: Option<Arc<dyn JobNetwork>>,
     slots: Slots,
     job_count: AtomicU64,
@@ -64,7 +70,9 @@ struct PendingJob<'a, E> {
 
 impl JobPool {
     pub fn new(worker: JobWorker, network: Option<Arc<dyn JobNetwork>>) -> Self {
+        let policy = FlushLossPolicy::new(network.clone());
         Self {
+            segments: LostValueReader { segments: worker.segment_reader.clone(), policy },
             worker,
             network,
             slots: Slots::default(),
@@ -72,6 +80,11 @@ impl JobPool {
             recent_durations: Mutex::default(),
             suspensions: Mutex::default(),
         }
+    }
+
+    /// `batches` with their referenced values inline.
+    pub async fn inline_batches(&self, batches: Vec<CommittedBatch>) -> Result<Vec<CommittedBatch>, StorageError> {
+        Ok(inline_batches(&self.segments, &batches, ReadPriority::Background).await?)
     }
 
     /// Jobs get their slots in the order of the calls. Unless a job `is_cheap_to_send`, it leaves this node only while
@@ -85,7 +98,7 @@ impl JobPool {
         async move {
             let remote_job = Job::Flush(job.clone());
             let remote_penalty = if is_cheap_to_send { 0 } else { SLOT_COUNTS.iter().sum() };
-            let local_attempt = self.worker.execute_flush(job).boxed();
+            let local_attempt = self.worker.execute_flush(job, &self.segments).boxed();
             let job = PendingJob::new(JobKind::Flush, number, &remote_job, local_attempt);
             self.run_job(PendingJob { remote_penalty, ..job }).await
         }

@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::task::SpawnExt;
 use slotdb_format::codec::encode_value;
-use slotdb_format::log::CommittedBatch;
 use slotdb_format::wire::JobStatistics;
 use slotdb_lsm::compaction::{MergeJob, RunWriter};
 use slotdb_lsm::segments::{SegmentReader, inline_batches};
@@ -26,7 +25,7 @@ const MAX_RUNNING_JOBS: u64 = 2 * (SLOT_COUNTS[0] + SLOT_COUNTS[1]) as u64;
 pub struct JobWorker {
     pub(crate) run_writer: RunWriter,
     pub(crate) archive_writer: ArchiveWriter,
-    segment_reader: Arc<dyn SegmentReader>,
+    pub(super) segment_reader: Arc<dyn SegmentReader>,
     pub(super) counters: Arc<JobCounters>,
 }
 
@@ -71,14 +70,19 @@ impl JobWorker {
         let job = Job::decode(&request).map_err(|error| format!("the job cannot be decoded: {error}"))?;
         drop(request);
         match job {
-            Job::Flush(job) => self.execute_flush(job).await.map_err(|error| error.to_string()),
+            Job::Flush(job) => self.execute_flush(job, &*self.segment_reader).await.map_err(|error| error.to_string()),
             Job::Merge(job) => self.execute_merge(job).await.map_err(|error| error.to_string()),
         }
     }
 
-    pub(super) async fn execute_flush(&self, job: FlushJob) -> Result<JobOutput, StorageError> {
+    pub(super) async fn execute_flush(
+        &self,
+        job: FlushJob,
+        segments: &dyn SegmentReader,
+    ) -> Result<JobOutput, StorageError> {
         let _running = RunningJob::start(&self.counters);
-        let batches = self.inline_batches(job.batches).await?;
+        let batches = inline_batches(segments, &job.batches, ReadPriority::Background).await?;
+        drop(job.batches);
         let write_run = async {
             let rows = collect_table_rows(batches.iter().map(|batch| &*batch.batch));
             Ok(self.run_writer.write_run(rows, job.head).await?)
@@ -93,14 +97,6 @@ impl JobWorker {
         let run = self.run_writer.execute_merge(job).await?;
         self.counters.merge_count.fetch_add(1, Relaxed);
         Ok(JobOutput { run, spans: Vec::new() })
-    }
-
-    /// `batches` with their referenced values inline.
-    pub(crate) async fn inline_batches(
-        &self,
-        batches: Vec<CommittedBatch>,
-    ) -> Result<Vec<CommittedBatch>, StorageError> {
-        Ok(inline_batches(&*self.segment_reader, &batches, ReadPriority::Background).await?)
     }
 
     /// Runs `task` on the spawner of flushes. Dropping the result cancels it.

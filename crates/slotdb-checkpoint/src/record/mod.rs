@@ -42,7 +42,12 @@ impl CheckpointRecord {
         let cluster_version = self.catalog.get_cluster_version();
         if cluster_version >= ClusterVersion::V5 {
             let body = (self, self.engine.next_due_at, self.engine.has_hashed_keys, self.catalog.get_extension());
-            return encode_object_of_version(ObjectKind::Checkpoint, cluster_version.to_number() as u16, &body);
+            let version = if self.engine.has_early_markers { ClusterVersion::V6 } else { cluster_version };
+            return encode_object_of_version(
+                ObjectKind::Checkpoint,
+                version.max(cluster_version).to_number() as u16,
+                &body,
+            );
         }
         let version = if self.engine.has_hashed_keys { HASHED_KEYS_VERSION } else { FORMAT_VERSION };
         encode_object_of_version(ObjectKind::Checkpoint, version, &(self, self.engine.next_due_at))
@@ -63,6 +68,8 @@ impl CheckpointRecord {
             }
         };
         (record.engine.next_due_at, record.engine.has_hashed_keys) = (next_due_at, has_hashed_keys);
+        record.engine.has_early_markers = u32::from(version) >= ClusterVersion::V6.to_number()
+            && record.catalog.get_cluster_version() < ClusterVersion::V6;
         if record.number != number {
             return Err(DecodeError::Malformed(format!("it was written as checkpoint {}", record.number)));
         }
@@ -133,4 +140,24 @@ pub struct EngineState {
     /// A purge has hashed a key in these tables or in earlier ones. Format 4 stores it as the version of the envelope.
     #[serde(skip)]
     pub has_hashed_keys: bool,
+    /// These tables may have the marker of a lost value, although the cluster version is below 6. It is stored as version 6
+    /// of the envelope, which stops the releases that would take a marker for a value.
+    #[serde(skip)]
+    pub has_early_markers: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn marker_before_the_raise_to_version_6_gives_the_envelope_that_version() {
+        for (has_early_markers, expected) in [(false, 5), (true, 6)] {
+            let mut record = CheckpointRecord::default();
+            Arc::make_mut(&mut record.catalog).apply_effect(&ClusterVersion::V5.to_effect());
+            record.engine.has_early_markers = has_early_markers;
+            assert_eq!(get_format_version(&record.encode()), Ok(expected));
+            assert_eq!(CheckpointRecord::decode(record.number, &record.encode()), Ok(record));
+        }
+    }
 }

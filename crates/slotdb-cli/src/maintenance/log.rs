@@ -8,6 +8,7 @@ use slotdb::json::{JsonKey, JsonValue, JsonVerdict};
 use slotdb::{Key, Position, Verdict};
 use slotdb_backup::{LogEntry, scan_log};
 use slotdb_format::log::{Effect, StoredValue};
+use slotdb_format::lost_value::is_lost_value;
 use slotdb_format::model::Name;
 use slotdb_txn::Catalog;
 
@@ -42,9 +43,11 @@ pub(super) struct JsonEntry {
 struct JsonRowWrite {
     table: Name,
     key: JsonKey,
-    /// Absent if the row was deleted.
+    /// Absent if the row was deleted, or if its value is lost.
     #[serde(flatten)]
     value: Option<JsonValue>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_value_lost: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     expires_at_ms: Option<u64>,
 }
@@ -74,12 +77,13 @@ pub(super) fn describe_entry(LogEntry { position, entry, batch, catalog }: LogEn
 
 fn describe_row_write(catalog: &Catalog, effect: &Effect) -> Option<JsonRowWrite> {
     let table = catalog.get_table_name(effect.key.keyspace)?.clone();
-    let (value, expires_at) = match effect.value.clone() {
+    let (mut value, expires_at) = match effect.value.clone() {
         Some(StoredValue::Live { value, expires_at }) => (Some(JsonValue(value)), expires_at),
         Some(StoredValue::Tombstone) | None => (None, None),
     };
+    let is_value_lost = value.take_if(|value| is_lost_value(&value.0)).is_some();
     let key = JsonKey(Key::from_encoded(effect.key.key.clone()));
-    Some(JsonRowWrite { table, key, value, expires_at_ms: expires_at.map(|time| time.0) })
+    Some(JsonRowWrite { table, key, value, is_value_lost, expires_at_ms: expires_at.map(|time| time.0) })
 }
 
 pub(super) fn format_entry(entry: &JsonEntry) -> String {
@@ -89,7 +93,8 @@ pub(super) fn format_entry(entry: &JsonEntry) -> String {
         .map_or("leader".to_owned(), |verdict| format!("{}\t{}", verdict.outcome, verdict.intent_id));
     let mut text = format!("{}\t{}\tepoch {}\t{origin}", entry.position, format_time(entry.time_ms), entry.epoch);
     for row in &entry.rows {
-        let value = row.value.as_ref().map_or("deleted".to_owned(), |value| format_value(&value.0));
+        let absence = if row.is_value_lost { "value lost" } else { "deleted" };
+        let value = row.value.as_ref().map_or(absence.to_owned(), |value| format_value(&value.0));
         let _ = write!(text, "\n\t{}\t{}\t{value}", escape_controls(&row.table), format_key(&row.key));
     }
     text

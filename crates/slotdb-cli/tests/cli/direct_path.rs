@@ -109,28 +109,33 @@ fn a_resolve_that_a_damaged_inbox_object_stops_names_the_remedies_and_succeeds_a
     }
 }
 
-/// Returns the result of a restore to a time 3 s before the first node of this release starts.
-fn restore_time_of_downtime(store: &Store) -> crate::process::Output {
+/// Returns the results of a read as of a time 3 s before the first node of this release starts, and of a restore to it.
+fn use_time_of_downtime(store: &Store) -> [crate::process::Output; 2] {
     let time = chrono::DateTime::<chrono::Utc>::from(std::time::SystemTime::now()).to_rfc3339();
     // Log time is within 2 s of this clock.
     std::thread::sleep(std::time::Duration::from_secs(3));
     let node = store.start_node(LIVE, "100");
     store.wait_for_fold();
     put_row(&node, &["seats", "1", "1"]);
-    store.run_command(LIVE, &["restore", "--to", "s3://test/copy", "--time", &time])
+    let read = node.run_client(&["scan", "orders", "--at-time", &time]);
+    [read, store.run_command(LIVE, &["restore", "--to", "s3://test/copy", "--time", &time])]
 }
 
 #[test]
-fn restore_refuses_a_time_at_which_an_insert_of_an_earlier_release_was_unlogged() {
+fn read_and_restore_refuse_a_time_at_which_an_insert_of_an_earlier_release_was_unlogged() {
     let store = upload_fixture("format-3-closed/live");
     // A node of 0.3.0 acknowledges such an object.
     store.write_inbox_object(1, "first", json!(1));
-    restore_time_of_downtime(&store).expect_exit_code(1).expect_error("an insert that release 0.3.0");
+    for output in use_time_of_downtime(&store) {
+        output.expect_exit_code(1).expect_error("an insert that release 0.3.0");
+    }
 }
 
 #[test]
-fn restore_accepts_a_time_before_a_takeover_that_folded_nothing() {
+fn read_and_restore_accept_a_time_before_a_takeover_that_folded_nothing() {
     let store = upload_fixture("format-3-closed/live");
-    restore_time_of_downtime(&store).expect_exit_code(0);
+    for output in use_time_of_downtime(&store) {
+        output.expect_exit_code(0);
+    }
     assert_eq!(scan_values(&store.start_node("s3://test/copy", "100"), &["orders"]), json!(["stored"]));
 }

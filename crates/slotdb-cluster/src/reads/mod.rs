@@ -131,6 +131,12 @@ impl Reads {
         let checkpoint_position = replica.state.get_checkpoint().cursor.head.position;
         let mut load_error = None;
         let plan = match (plan_read((now, clock), &read, replica), &read.missed_segment) {
+            // The job then omits the row of a rejection.
+            (plan @ Plan::Execute(_), Some(_))
+                if !may_wait && matches!(read.request.query, Query::KeyVerdict { .. }) =>
+            {
+                plan
+            }
             (Plan::Execute(_) | Plan::OpenWatch, Some((position, error))) if *position >= checkpoint_position => {
                 (self.needs_checkpoint, load_error) = (true, Some(error));
                 Plan::Wait("it has found no checkpoint with the values of a missing segment")
@@ -443,7 +449,13 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, replica: &Rep
         Consistency::AtTime(_) if !clock.has_time_lags_at(read.received_at) => {
             Plan::Wait("it has not read the object time-lags")
         }
-        Consistency::AtTime(time) => plan_at(state.find_position_at(time)),
+        Consistency::AtTime(time) => {
+            // Only the history shows the takeovers that may have logged an insert of release 0.3.0 late.
+            let is_complete = |position: &Position| {
+                state.get_snapshot_at(*position).is_some_and(|past| !past.get_catalog().may_lack_legacy_insert())
+            };
+            plan_at(state.find_position_at(time).filter(is_complete))
+        }
         consistency => {
             let is_recent = match consistency.get_rules().recency {
                 Recency::Barrier => true,

@@ -172,7 +172,7 @@ impl ReadJob {
         if batches.iter().any(|batch| batch.entries.has_references())
             && let Err(error) = Box::pin(snapshot.inline_watched_values(&read.request.query, &mut batches)).await
         {
-            if let SegmentError::Missing(_) = error {
+            if let SegmentError::Missing(_) | SegmentError::Damaged(..) = error {
                 read.missed_segment = Some((read.get_watch_position(), error.to_string().into()));
                 return ReadOutcome::Retry(Box::new(read));
             }
@@ -188,7 +188,7 @@ impl ReadJob {
                 Ok(page) if !reserve_bytes(page.get_byte_count()) => Err(Refusal::Overloaded.into()),
                 Ok(mut page) => {
                     let result = Box::pin(page.load_previous(&snapshot, reserve_bytes)).await;
-                    result.map(|()| encode_response(page.into_response()))
+                    result.and_then(|()| page.into_response()).map(encode_response)
                 }
                 Err(error) => Err(error),
             },
@@ -198,6 +198,19 @@ impl ReadJob {
                 is_continued = is_continued_at_position(query, &page, read.request.consistency);
                 (page.visible_until, page.into_response(request_id, snapshot.get_position(), snapshot.get_time()))
             }),
+            // No checkpoint has followed the miss while the read waited.
+            Query::KeyVerdict { idempotency_key }
+                if read
+                    .missed_segment
+                    .as_ref()
+                    .is_some_and(|(missed, _)| *missed >= snapshot.get_checkpoint_position()) =>
+            {
+                let (position, time) = (snapshot.get_position(), snapshot.get_time());
+                let result = Box::pin(snapshot.find_key_verdict(idempotency_key, true)).await;
+                result
+                    .map(|result| encode_response(ReadResponse { position, time, result }))
+                    .map_err(RequestError::from)
+            }
             query => snapshot.execute_bounded_query(query, unfolded, reserve_bytes).await.map(encode_response),
         };
         // The caller reads more rows at this position, and no as-of read waits for an expiry.

@@ -92,7 +92,7 @@ impl Delivery<'_> {
         };
         let page = pages.entry((read.get_watch_position(), skipped_count)).or_insert_with(|| {
             let page = self.snapshot.collect_matched_changes(query, &matches.batches).ok()?;
-            Some(encode_value(&page.with_cached_previous(self.snapshot, MAX_PUSHED_BYTES)?.into_response()))
+            Some(encode_value(&page.with_cached_previous(self.snapshot, MAX_PUSHED_BYTES)?.into_response().ok()?))
         });
         let page = page.as_ref()?;
         // The client may not be reading a live watch, so nothing past its window is sent.

@@ -133,7 +133,8 @@ impl Fixture {
         let (mut query, mut all_sets) = (query.clone(), Vec::new());
         while let Some(after) = query.get_watch_position().filter(|after| *after < position) {
             let batches = Vec::from_iter(self.replica.iter_batches_after(after).unwrap().cloned());
-            let response = self.replica.state.get_snapshot().collect_changes(&query, &batches).unwrap().into_response();
+            let response =
+                self.replica.state.get_snapshot().collect_changes(&query, &batches).unwrap().into_response().unwrap();
             query.advance_watch(response.position);
             all_sets.extend(get_change_sets(response).into_iter().filter(|set| set.position <= position));
         }

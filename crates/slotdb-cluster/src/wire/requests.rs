@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{BoxFuture, Either, ready, select};
+use futures::stream::{BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use slotdb_format::ids::NodeId;
-use slotdb_format::segment::SegmentName;
+use slotdb_format::segment::{SegmentError, SegmentName};
 use slotdb_format::store_proxy::{ProxyRequest, ProxyResponse};
 use slotdb_lsm::table::{CacheOwners, RangeRequest};
 
@@ -20,6 +21,8 @@ use super::STANDBY_PING_INTERVAL;
 
 /// The limit on the encoding of a request or a response.
 pub const MAX_PEER_MESSAGE_BYTES: usize = 128 << 20;
+/// How long a flush waits for a node's copy of a segment. It covers 8 MiB on a slow link.
+const COPY_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerRequest {
@@ -146,4 +149,28 @@ pub fn read_from_writer<T: Future<Output = ()> + Send + 'static>(
         }
     }
     .boxed()
+}
+
+/// Asks every other member for `range` of the segment `name`. Gives each copy, and an error if its writer does not answer.
+pub fn search_copies<T: Future<Output = ()> + Send + 'static>(
+    client: &dyn PeerClient,
+    name: SegmentName,
+    range: Range<u64>,
+    start_timer: impl Fn(Duration) -> T,
+) -> BoxStream<'static, Result<Bytes, SegmentError>> {
+    let ask_member = |Member { address, node_id }: Member| {
+        let response = client.send_request(&address, PeerRequest::ReadSegment { name, range: range.clone() });
+        let timer = start_timer(COPY_TIMEOUT);
+        async move {
+            match select(response, pin!(timer)).await {
+                Either::Left((Ok(PeerResponse::Segment(bytes)), _)) => bytes.map(Ok),
+                _ => (SegmentName::get_source(node_id) == name.source).then(|| {
+                    let message =
+                        format!("object {name} is missing or damaged, and its writer {address} does not answer");
+                    Err(SegmentError::Unavailable(message))
+                }),
+            }
+        }
+    };
+    FuturesUnordered::from_iter(client.get_members().iter_others().cloned().map(ask_member)).filter_map(ready).boxed()
 }

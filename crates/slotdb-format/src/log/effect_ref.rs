@@ -8,6 +8,7 @@ use super::{Effect, LoggedValue, StateKey, StoredValue};
 use crate::block::{Record, RecordHeader, RecordRef, ReferencedRecord};
 use crate::codec::{BorrowedBytes, decode_value, take_value};
 use crate::ids::{KeyspaceId, Position};
+use crate::lost_value::is_lost_text;
 use crate::model::Value;
 use crate::segment::ValueReference;
 use crate::time::Timestamp;
@@ -85,6 +86,11 @@ impl<'a> EffectRef<'a> {
     #[inline]
     pub fn get_reference(&self) -> Option<ValueReference> {
         self.get_encoded_reference().map(decode_reference)
+    }
+
+    /// Whether the value is the marker of a lost one.
+    pub fn is_lost(&self) -> bool {
+        matches!(self.value, Some(StoredValueRef::Live { value: ValueRef::Json(text), .. }) if is_lost_text(text))
     }
 
     #[inline]

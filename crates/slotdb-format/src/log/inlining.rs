@@ -21,6 +21,11 @@ impl Entries {
         effect_indexes.filter_map(|index| Some((index, self.get_effect(index).get_reference()?)))
     }
 
+    /// Whether an effect has the marker of a lost value.
+    pub fn has_lost_values(&self) -> bool {
+        (0..self.get_effect_locations().len()).any(|index| self.get_effect(index).is_lost())
+    }
+
     /// A copy without references. It takes one of `values` for each item of [`Self::iter_references`].
     pub fn inline_values(&self, values: &mut impl Iterator<Item = Value>) -> Self {
         let take_value = |(effect_index, _)| (effect_index, values.next().expect("each reference has a value"));

@@ -4,6 +4,7 @@ mod cluster;
 mod fairness;
 mod jobs;
 mod limits;
+mod lost_segments;
 mod rate_limits;
 mod reads;
 mod segments;

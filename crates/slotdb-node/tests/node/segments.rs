@@ -17,48 +17,48 @@ use slotdb_store::ObjectClient;
 
 use crate::{TABLE, connect_client, start_emulator, wait_for_leader, wait_until};
 
-const ROW_COUNT: i64 = 40;
-const NO_CHECKPOINT_AGE: Duration = Duration::from_secs(3600);
+pub const ROW_COUNT: i64 = 40;
+pub const NO_CHECKPOINT_AGE: Duration = Duration::from_secs(3600);
 
 fn open_bucket(emulator: &Emulator, prefix: &str) -> Bucket {
     let options = BucketOptions::new(format!("s3://test/{prefix}")).with_endpoint(emulator.get_endpoint());
     Bucket::open(&options.with_credentials("test", "test")).unwrap()
 }
 
-fn open_client(emulator: &Emulator, prefix: &str) -> ObjectClient {
+pub fn open_client(emulator: &Emulator, prefix: &str) -> ObjectClient {
     ObjectClient::from_bucket(&open_bucket(emulator, prefix))
 }
 
 /// It keeps one batch in memory beside its layers.
-async fn start_segment_node(emulator: &Emulator, prefix: &str, layer_age: Duration) -> NodeHandle {
+pub async fn start_segment_node(emulator: &Emulator, prefix: &str, layer_age: Duration) -> NodeHandle {
     let mut options = NodeOptions::new(open_bucket(emulator, prefix));
     let tuning = &mut options.tuning;
     (tuning.segment_policy, tuning.layer_age, tuning.backlog_bytes) = (Some(SegmentPolicy::EVERY_VALUE), layer_age, 0);
     start_node(options).await.unwrap()
 }
 
-fn create_value(key: i64, round: usize) -> Value {
+pub fn create_value(key: i64, round: usize) -> Value {
     format!("row {key} of round {round};").repeat(100).into_bytes().into()
 }
 
 /// Puts every row, and returns the position of the last one.
-async fn write_round(database: &Database, round: usize) -> Position {
+pub async fn write_round(database: &Database, round: usize) -> Position {
     let commits = (0..ROW_COUNT).map(|key| database.transaction().put(TABLE, key, create_value(key, round)).commit());
     try_join_all(commits).await.unwrap().iter().map(|verdict| verdict.position).max().unwrap()
 }
 
-async fn assert_round(database: &Database, round: usize) {
+pub async fn assert_round(database: &Database, round: usize) {
     let rows = database.scan(Scan::new(TABLE, KeyRange::all())).await.unwrap().rows;
     let expected = Vec::from_iter((0..ROW_COUNT).map(|key| create_value(key, round)));
     assert_eq!(Vec::from_iter(rows.into_iter().map(|row| row.value)), expected);
 }
 
-async fn list_segments(client: &ObjectClient) -> Vec<String> {
+pub async fn list_segments(client: &ObjectClient) -> Vec<String> {
     client.list_objects(SEGMENT_DIRECTORY, None).map_ok(|object| object.path).try_collect().await.unwrap()
 }
 
 /// A database with two rounds, and the position after the first.
-async fn start_database(emulator: &Emulator, layer_age: Duration) -> (NodeHandle, Database, Position) {
+pub async fn start_database(emulator: &Emulator, layer_age: Duration) -> (NodeHandle, Database, Position) {
     let node = start_segment_node(emulator, "db", layer_age).await;
     let database = connect_client(std::slice::from_ref(&node)).await;
     let position = write_round(&database, 0).await;
@@ -149,7 +149,7 @@ async fn sealed_database_is_restored_from_its_segments() {
 }
 
 #[tokio::test]
-async fn verification_names_a_damaged_or_lost_segment_and_a_restore_stops_before_it() {
+async fn verification_names_a_damaged_or_lost_segment_and_a_restore_before_it_is_whole() {
     let emulator = start_emulator();
     let (_node, database, _) = start_database(&emulator, NO_CHECKPOINT_AGE).await;
     let (client, position) = (open_client(&emulator, "db"), database.get_last_position());
@@ -173,8 +173,6 @@ async fn verification_names_a_damaged_or_lost_segment_and_a_restore_stops_before
     let problems = verify_database(&client).await.unwrap().problems;
     assert!(matches!(&problems[..], [StorageError::Missing { path }] if paths.contains(path)), "{problems:?}");
 
-    let error = restore_database(&client, &open_client(&emulator, "refused"), None, &|_| ()).await.unwrap_err();
-    assert_eq!([error], problems[..]);
     assert_restored_round(&emulator, "db", Some(LogPoint::Position(position)), 1).await;
 }
 
@@ -202,7 +200,9 @@ async fn lost_segment_is_named_by_a_read_and_leaves_a_rejection_without_its_row(
     let nodes = [start_segment_node(&emulator, "db", NO_CHECKPOINT_AGE).await];
     let database = connect_client(&nodes).await.with_timeout(Duration::from_secs(10));
 
-    let verdict = database.transaction().check_absent(TABLE, 7).put(TABLE, 7, vec![1]).commit().await.unwrap();
+    let transaction = database.transaction().idempotency_key("k").check_absent(TABLE, 7).put(TABLE, 7, vec![1]);
+    let verdict = transaction.commit().await.unwrap();
+    assert_eq!(database.lookup_key("k").await.unwrap().unwrap().outcome, verdict.outcome);
     let Outcome::Rejected(check) = verdict.outcome else { panic!("unexpected verdict {verdict:?}") };
     assert_eq!((check.reason, check.row), (FailureReason::RowExists, None));
 

@@ -369,3 +369,8 @@ pub(crate) fn to_stored_object(metadata: ObjectMeta, bytes: Bytes) -> StoredObje
         modified_at: Timestamp(u64::try_from(metadata.last_modified.timestamp_millis()).unwrap_or(0)),
     }
 }
+
+/// Whether a GET has failed because its object ends before the requested range starts.
+pub(crate) fn is_range_past_end(error: &object_store::Error) -> bool {
+    store_errors::find_status(error) == Some(416)
+}

@@ -17,10 +17,11 @@ use slotdb_format::model::json::Document;
 use slotdb_format::model::{DeclaredField, IndexBuildInfo, IndexInfo, InvalidInput, Name, Value};
 use slotdb_format::time::Timestamp;
 
-/// The two errors of a build. Every token may read them and no purge erases them, so they name no row.
+/// The errors of a build. Every token may read them and no purge erases them, so they name no row.
 pub(crate) const DUPLICATE_ERROR: &str = "some rows have the same indexed values";
 pub(crate) const UNINDEXABLE_ERROR: &str =
     "the indexed values of some rows are too long, or are arrays or objects under a unique index";
+pub(crate) const LOST_VALUE_ERROR: &str = "the values of some rows are lost; a scan of the table names the first";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Index {
@@ -41,7 +42,7 @@ pub(crate) enum IndexStatus {
         next_key: Bytes,
     },
     Format1Ready,
-    /// [`DUPLICATE_ERROR`] or [`UNINDEXABLE_ERROR`].
+    /// [`DUPLICATE_ERROR`], [`UNINDEXABLE_ERROR`] or [`LOST_VALUE_ERROR`].
     Failed(#[serde(deserialize_with = "deserialize_build_error")] String),
     /// `Scanning` in format 2.
     Building {
@@ -64,6 +65,9 @@ pub(crate) enum IndexStatus {
 /// The messages of formats 1 and 2 named rows and indexed values.
 fn deserialize_build_error<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
     let message = String::deserialize(deserializer)?;
+    if message == LOST_VALUE_ERROR {
+        return Ok(message);
+    }
     let is_duplicate = message == DUPLICATE_ERROR || message.starts_with("rows ");
     Ok(if is_duplicate { DUPLICATE_ERROR } else { UNINDEXABLE_ERROR }.to_owned())
 }

@@ -3,6 +3,7 @@
 //! An operation reads through a [`Loader`]. If a record is not in memory, the operation has no
 //! effect and returns a [`LoadRequest`]; the caller executes it elsewhere and retries with the result.
 
+mod index_search;
 mod key_listing;
 mod priority;
 mod range_expiry;
@@ -23,6 +24,7 @@ use slotdb_format::log::StateKey;
 use slotdb_format::model::KeyRange;
 use slotdb_lsm::{Layer, LoadError, Run, ScanPage, ScanRequest, scan_records};
 
+use self::index_search::RowEntries;
 use self::key_listing::ListedRange;
 pub(super) use self::key_listing::{KeyListing, ListingRequest};
 pub(super) use self::priority::Priority;
@@ -31,7 +33,7 @@ pub(super) use self::range_expiry::{CheckedRange, ExpirySearch, NextExpiry};
 use self::records::{LoadedRecord, convert_header, read_records};
 use self::referenced_values::{LoadedValues, ValueNeeds};
 pub(super) use self::value_need::{ValueNeed, omit_referenced_value};
-use super::{Checkpoint, StateView};
+use super::{Checkpoint, Snapshot, StateView};
 use crate::state::view::{KeyWatch, KeyWatches};
 
 /// An operation that has reached its byte limit, and still needs values, gets this much more for each attempt.
@@ -58,6 +60,8 @@ struct LoadNeeds {
     values: ValueNeeds,
     expiry_searches: Vec<ExpirySearch>,
     listings: Vec<ListingRequest>,
+    /// The rows whose index entries are searched, and in which snapshot.
+    index_search: Option<(Snapshot, Vec<StateKey>)>,
     /// Pages of a checkpoint before this position are no longer usable.
     min_page_position: Position,
     sorts: Vec<(Arc<Layer>, KeyspaceId)>,
@@ -82,6 +86,7 @@ struct LoadedData {
     pages: Vec<(ScanRequest, Position, Arc<ScanPage>)>,
     next_expiries: HashMap<CheckedRange, NextExpiry>,
     listings: HashMap<ListedRange, Arc<KeyListing>>,
+    row_entries: HashMap<StateKey, RowEntries>,
     priority: Option<Arc<Priority>>,
     byte_count: usize,
     is_truncated: bool,
@@ -260,6 +265,7 @@ impl LoadRequest {
             mut values,
             expiry_searches,
             listings,
+            index_search,
             min_page_position,
             sorts,
             tasks,
@@ -275,6 +281,9 @@ impl LoadRequest {
             layer.sort_keyspace(keyspace).await;
         }
         let mut data = previous.0.map(Arc::unwrap_or_clone).unwrap_or_default();
+        if let Some((snapshot, row_keys)) = index_search {
+            data.row_entries.extend(Box::pin(snapshot.search_index_entries(row_keys)).await?);
+        }
         data.priority = priority.or(data.priority);
         data.pages.retain(|(_, page_position, _)| *page_position >= min_page_position);
         if data.is_truncated {

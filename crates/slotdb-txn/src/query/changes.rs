@@ -9,6 +9,7 @@ use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::{MAX_PAGE_BYTES, MAX_PAGE_ROWS};
 use slotdb_format::log::{Batch, EffectRef, StateKey, StoredValue};
+use slotdb_format::lost_value::require_intact_value;
 use slotdb_format::model::{
     Change, ChangeKind, ChangeSet, InvalidInput, Key, KeyRange, Name, Query, QueryResult, ReadResponse, Row,
     RowSelector, Selection, TableChange, TableChangeKind, TableChangeSet, WatchQuery,
@@ -230,12 +231,13 @@ impl ChangePage {
         Ok(())
     }
 
-    /// As [`Self::load_previous`], from memory. `None` if a row needs I/O, or if they have more than `max_bytes`.
+    /// As [`Self::load_previous`], from memory. `None` if a row needs I/O, if they have more than `max_bytes`, or if
+    /// the page has a lost value.
     pub fn with_cached_previous(mut self, snapshot: &Snapshot, max_bytes: usize) -> Option<Self> {
         if let Some(position) = self.get_previous_position() {
             self.set_previous_rows(snapshot.find_cached_rows(position, &self.unread_keys, max_bytes)?);
         }
-        Some(self)
+        self.find_lost_value().is_none().then_some(self)
     }
 
     /// `rows` are those of the first unread keys. The page ends before the change of the next one.
@@ -255,16 +257,36 @@ impl ChangePage {
         self.change_sets.iter().flat_map(|change_set| &change_set.changes).map(TableChange::get_byte_count).sum()
     }
 
-    pub fn into_response(mut self) -> ReadResponse {
+    /// The page ends before a transaction that would show a lost value, and fails if that is its first.
+    pub fn into_response(mut self) -> Result<ReadResponse, RequestError> {
         assert!(self.unread_keys.is_empty(), "the previous rows of a page are loaded before it is returned");
+        match self.find_lost_value() {
+            Some((0, error)) => {
+                let position = self.change_sets[0].position;
+                return Err(InvalidInput(format!("cannot return the changes of position {position}: {error}")).into());
+            }
+            Some((set_index, _)) => self.truncate_changes(set_index, 0),
+            None => {}
+        }
         if self.is_single_table {
             let result = QueryResult::Changes(self.change_sets.into_iter().map(convert_to_single_table).collect());
-            return ReadResponse { position: self.position, time: self.time, result };
+            return Ok(ReadResponse { position: self.position, time: self.time, result });
         }
         self.select_fields();
         self.limit_size();
         let result = QueryResult::Watch { change_sets: self.change_sets, is_partial: self.is_partial };
-        ReadResponse { position: self.position, time: self.time, result }
+        Ok(ReadResponse { position: self.position, time: self.time, result })
+    }
+
+    /// The index of the first change set with a new or previous value that is lost, and the error that names its row.
+    fn find_lost_value(&self) -> Option<(usize, InvalidInput)> {
+        let check_change = |TableChange { table, key, kind, previous }: &TableChange| {
+            let new_value = if let TableChangeKind::Put { value, .. } = kind { Some(value) } else { None };
+            let mut values = new_value.into_iter().chain(previous.as_ref().map(|row| &row.value));
+            values.try_for_each(|value| require_intact_value(table, key.as_bytes(), value))
+        };
+        let mut change_sets = self.change_sets.iter().enumerate();
+        change_sets.find_map(|(set_index, set)| Some((set_index, set.changes.iter().try_for_each(check_change).err()?)))
     }
 
     fn select_fields(&mut self) {

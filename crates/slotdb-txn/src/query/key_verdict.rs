@@ -15,7 +15,8 @@ use crate::keyspace::{
 use crate::{Catalog, Snapshot};
 
 impl Snapshot {
-    pub(super) async fn find_key_verdict(&self, idempotency_key: &str) -> Result<QueryResult, LoadError> {
+    /// Answers `Query::KeyVerdict`. With `may_omit_row`, a rejection lacks a row whose segment is missing or damaged.
+    pub async fn find_key_verdict(&self, idempotency_key: &str, may_omit_row: bool) -> Result<QueryResult, LoadError> {
         let key = StateKey { keyspace: IDEMPOTENCY_KEYS, key: Bytes::copy_from_slice(idempotency_key.as_bytes()) };
         let get_logged = |key: &StateKey| self.get_from_memory(key).flatten();
         let Some(record) = filter_expired_key(&self.catalog, &key.key, self.get_record(&key).await?, get_logged) else {
@@ -23,7 +24,10 @@ impl Snapshot {
         };
         let KeyRecord { outcome, .. } = decode_stored_value(&record.value);
         let stored = StoredVerdict { position: record.version, outcome };
-        let verdict = Some(self.complete_verdict(&stored).await?);
+        let verdict = Some(match self.complete_verdict(&stored).await {
+            Err(_) if may_omit_row && self.has_missing_segment() => stored.to_verdict(None),
+            result => result?,
+        });
         Ok(QueryResult::KeyVerdict { verdict, has_results: stored.outcome.has_results() })
     }
 }

@@ -19,6 +19,7 @@ use slotdb_format::block::Record;
 use slotdb_format::ids::Position;
 use slotdb_format::limits::MAX_GET_BYTES;
 use slotdb_format::log::{StateKey, StoredValue};
+use slotdb_format::lost_value::require_intact_value;
 use slotdb_format::model::{Insert, InvalidInput, Key, Name, Query, QueryResult, ReadResponse, Row};
 use slotdb_format::wire::RequestError;
 use slotdb_lsm::yield_once;
@@ -60,7 +61,7 @@ impl Snapshot {
             Query::WrittenHeads | Query::IsCommitted { .. } | Query::Mirror { .. } | Query::WatchProgress => {
                 return Err(InvalidInput::new("the end of the log cannot be read from a snapshot").into());
             }
-            Query::KeyVerdict { idempotency_key } => self.find_key_verdict(idempotency_key).await?,
+            Query::KeyVerdict { idempotency_key } => self.find_key_verdict(idempotency_key, false).await?,
             Query::Results { .. } => return Err(InvalidInput::new("results cannot be read from a snapshot").into()),
             Query::Retention | Query::KeyErasure { .. } => {
                 return Err(InvalidInput::new("the retention cannot be read from a snapshot").into());
@@ -83,14 +84,14 @@ impl Snapshot {
 
     async fn execute_get(
         &self,
-        keys: &[(Name, Key)],
+        named_keys: &[(Name, Key)],
         unfolded: &UnfoldedRecords,
         reserve_bytes: ReserveBytes<'_>,
     ) -> Result<Vec<Option<Row>>, RequestError> {
-        let keys = keys.iter().map(|(table, key)| Ok(self.catalog.get_table(table)?.create_row_key(key)));
+        let keys = named_keys.iter().map(|(table, key)| Ok(self.catalog.get_table(table)?.create_row_key(key)));
         let keys: Vec<StateKey> = keys.collect::<Result<_, InvalidInput>>()?;
         let mut reader = RowReader { snapshot: self, unfolded, priority: select_priority(keys.len()), reserve_bytes };
-        let (mut rows, mut result_bytes) = (Vec::with_capacity(keys.len()), 0);
+        let (mut rows, mut result_bytes) = (Vec::<Option<Row>>::with_capacity(keys.len()), 0);
         for chunk_keys in keys.chunks(MAX_CONCURRENT_READS) {
             if !rows.is_empty() {
                 yield_once().await;
@@ -105,6 +106,9 @@ impl Snapshot {
             result_bytes += chunk_bytes;
             let is_last_chunk = rows.len() + chunk_keys.len() == keys.len();
             rows.extend(chunk.map(|row| if is_last_chunk { row } else { row.map(detach_row) }));
+        }
+        for ((table, key), row) in named_keys.iter().zip(&rows) {
+            row.iter().try_for_each(|row| require_intact_value(table, key.as_bytes(), &row.value))?;
         }
         Ok(rows)
     }

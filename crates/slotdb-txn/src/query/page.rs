@@ -51,6 +51,9 @@ impl<'a> PageBuilder<'a> {
         indexes: Range<usize>,
         mut visit: impl FnMut(&mut Self, usize) -> ControlFlow<()>,
     ) -> ControlFlow<usize> {
+        if indexes.is_empty() {
+            return ControlFlow::Continue(());
+        }
         let bytes = block.get_encoded_entries(indexes.clone());
         let (mut search, mut start) = (CandidateSearch::new(bytes), 0);
         for index in indexes {

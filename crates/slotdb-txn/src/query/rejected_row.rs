@@ -2,9 +2,11 @@
 //!
 //! It is the snapshot's live row, if that was written before the verdict. At the verdict's position
 //! this is the committed row that the check saw. A later snapshot gives the same row or none.
+//! A row whose value is lost is omitted.
 
 use slotdb_format::block::Record;
 use slotdb_format::log::{StateKey, StoredVerdict};
+use slotdb_format::lost_value::is_lost_value;
 use slotdb_format::model::{Row, Verdict};
 use slotdb_lsm::LoadError;
 
@@ -31,6 +33,7 @@ impl Snapshot {
     }
 
     fn select_rejected_row(&self, verdict: &StoredVerdict, key: StateKey, record: Option<Record>) -> Option<Row> {
-        record.filter(|record| record.version < verdict.position)?.into_row(key.key, self.time)
+        let row = record.filter(|record| record.version < verdict.position)?.into_row(key.key, self.time);
+        row.filter(|row| !is_lost_value(&row.value))
     }
 }

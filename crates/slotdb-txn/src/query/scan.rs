@@ -7,6 +7,7 @@ use slotdb_format::block::{Record, RowBlock};
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::{MAX_PAGE_BYTES, MAX_PAGE_ROWS};
 use slotdb_format::log::StateKey;
+use slotdb_format::lost_value::require_intact_value;
 use slotdb_format::model::{Insert, InvalidInput, KeyRange, Query, Selection};
 use slotdb_format::wire::{EncodedPage, Refusal, RequestError};
 use slotdb_lsm::table::ReadPriority;
@@ -65,7 +66,7 @@ impl Snapshot {
         let scanner = self.create_merging_scanner(&*self.stack.checkpoint.reader, &request, &unfolded_entries);
         let priority = select_priority(if builder.returns_every_row { request.limit } else { MAX_PAGE_ROWS });
         let reader = RowReader { snapshot: self, unfolded: &unfolded, priority, reserve_bytes };
-        Box::pin(scan_index(scanner, (table.keyspace, request.limit), reader, builder)).await
+        Box::pin(scan_index(scanner, (table, request.limit), reader, builder)).await
     }
 
     /// `request` is a range of an index. Each row of the page is an entry; see `Row::get_indexed_key`.
@@ -106,6 +107,7 @@ impl Snapshot {
         let header_reader = HeaderReader(&*self.stack.checkpoint.reader);
         let reader = if builder.reads_values { header_reader.0 } else { &header_reader };
         let (mut scanner, mut is_reserved) = (self.create_merging_scanner(reader, request, unfolded), true);
+        let mut lost_row = None;
         let last_key = if builder.page.counted_rows.is_some() && !builder.reads_values {
             let count = |block: &RowBlock, indexes| {
                 let (row_count, visible_until) = block.count_rows(indexes, self.time);
@@ -116,6 +118,9 @@ impl Snapshot {
         } else {
             let visit = |block: &RowBlock, indexes: Range<usize>| {
                 let last_index = indexes.end - 1;
+                let lost_index =
+                    builder.reads_values.then(|| block.find_lost_row(indexes.clone(), self.time)).flatten();
+                let indexes = indexes.start..lost_index.unwrap_or(indexes.end);
                 builder.visit_candidates(block, indexes, |builder, index| {
                     if self.time < block.get_visible_until(index) {
                         is_reserved = builder.page.counted_rows.is_some()
@@ -126,12 +131,20 @@ impl Snapshot {
                     }
                     break_if(!is_reserved || builder.is_full())
                 })?;
-                break_if(builder.is_full()).map_break(|()| last_index)
+                // No filter can tell whether that row passes.
+                lost_row =
+                    lost_index.and_then(|index| block.get_record(index)?.into_row(block.share_key(index), self.time));
+                break_if(builder.is_full() || lost_row.is_some()).map_break(|()| last_index)
             };
             scanner.visit_ranges(visit).await?
         };
         if !is_reserved {
             return Err(Refusal::Overloaded.into());
+        }
+        if let Some(row) = lost_row {
+            let table =
+                self.catalog.get_table_name(request.keyspace).expect("only the row of a table has a lost value");
+            require_intact_value(table, row.key.as_bytes(), &row.value)?;
         }
         builder.page.remaining = scanner.finish(last_key.as_ref());
         Ok(builder.page)
@@ -226,10 +239,10 @@ impl Snapshot {
     }
 }
 
-/// The page has the rows of the table in `keyspace` that the entries of `scanner` point to, at most `limit`.
+/// The page has the rows of `table` that the entries of `scanner` point to, at most `limit`.
 async fn scan_index(
     mut scanner: Scanner<'_>,
-    (keyspace, limit): (KeyspaceId, usize),
+    (table, limit): (&Table, usize),
     mut reader: RowReader<'_>,
     mut builder: PageBuilder<'_>,
 ) -> Result<EncodedPage, RequestError> {
@@ -245,7 +258,7 @@ async fn scan_index(
         let visit = |block: &RowBlock, index| {
             let entry = block.get_record(index).and_then(|record| record.into_row(block.share_key(index), time));
             if let Some(entry) = entry {
-                row_keys.push(StateKey { keyspace, key: entry.get_indexed_key() });
+                row_keys.push(StateKey { keyspace: table.keyspace, key: entry.get_indexed_key() });
                 entry_keys.push(entry.key);
             }
             break_if(row_keys.len() >= group_size.min(max_read_count - read_count))
@@ -264,7 +277,11 @@ async fn scan_index(
         let rows = reader.read_values(&row_keys, found_rows, held_bytes).await?;
         for (index, (entry_key, row)) in entry_keys.iter().zip(rows).enumerate() {
             let describe_damage = || format!("index entry {entry_key} has no row; drop the index and create it again");
-            builder.add_row(row.ok_or_else(|| LoadError(describe_damage()))?);
+            let row = row.ok_or_else(|| LoadError(describe_damage()))?;
+            if builder.reads_values {
+                require_intact_value(&table.name, row.key.as_bytes(), &row.value)?;
+            }
+            builder.add_row(row);
             if index + 1 < entry_keys.len() && (builder.is_full() || index + 1 == row_count) {
                 break 'page Some(entry_key.as_bytes().clone());
             }

@@ -4,12 +4,13 @@ use bytes::Bytes;
 use slotdb_format::block::Record;
 use slotdb_format::collections::HashMap;
 use slotdb_format::log::{Effect, LoggedValue, StateKey, StoredValue};
+use slotdb_format::lost_value::is_lost_value;
 use slotdb_format::model::json::Document;
 use slotdb_format::model::{InvalidInput, Value, encode_entry_value};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 
-use crate::catalog::index::{DUPLICATE_ERROR, Index, UNINDEXABLE_ERROR};
+use crate::catalog::index::{DUPLICATE_ERROR, Index, LOST_VALUE_ERROR, UNINDEXABLE_ERROR};
 use crate::load::omit_referenced_value;
 
 /// A row that the index does not omit.
@@ -17,7 +18,8 @@ pub(super) struct IndexedRow {
     pub key: StateKey,
     expires_at: Option<Timestamp>,
     pub entry_value: Value,
-    pub entry_key: Result<StateKey, InvalidInput>,
+    /// The error is that of the build.
+    pub entry_key: Result<StateKey, &'static str>,
     /// What a unique index has under `entry_key` at the job's snapshot.
     pub stored_entry: Option<StoredValue>,
 }
@@ -26,7 +28,12 @@ impl IndexedRow {
     /// `None` if `record`, the row under `key`, is a tombstone or `index` omits it.
     pub fn new(index: &Index, key: StateKey, record: &Record) -> Option<Self> {
         let StoredValue::Live { value, expires_at } = &record.value else { return None };
-        let entry = index.compute_entry(&key.key, &mut Document::new(value)).transpose()?;
+        let entry = match is_lost_value(value) {
+            true => Err(LOST_VALUE_ERROR),
+            false => {
+                index.compute_entry(&key.key, &mut Document::new(value)).map_err(|_| UNINDEXABLE_ERROR).transpose()?
+            }
+        };
         let entry = entry.map(|entry| index.split_entry(entry));
         let fields = entry.as_ref().ok().and_then(|(_, fields)| fields.as_deref());
         let version = (!is_planted(PlantedBug::ReturnEntryVersion)).then_some(record.version);
@@ -60,7 +67,7 @@ pub(super) fn create_entry_effects(
             effects.extend(entry_key.ok().filter(|_| !index.is_unique).map(|key| Effect { key, value: None }));
             continue;
         }
-        let entry_key = entry_key.map_err(|_| InvalidInput::new(UNINDEXABLE_ERROR))?;
+        let entry_key = entry_key.map_err(InvalidInput::new)?;
         if index.is_unique {
             let entry =
                 get_later_write(&entry_key).map_or(stored_entry, |record| Some(omit_referenced_value(record?.value)));

@@ -3,8 +3,10 @@
 //! A node of an earlier release may have acknowledged an insert into a direct table before it is evaluated, so one that is
 //! not applied is kept in the conflicts keyspace, for as long as a table of that name exists.
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{IntentId, KeyspaceId};
 use slotdb_format::log::{EffectValue, LoggedValue, StateKey, StoredValue};
+use slotdb_format::lost_value::require_intact_value;
 use slotdb_format::model::{FailureReason, Insert, Outcome};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::stored::state::StoredConflict;
@@ -25,6 +27,11 @@ impl Catalog {
 
     pub fn has_direct_table(&self) -> bool {
         self.iter_direct_keyspaces().next().is_some()
+    }
+
+    /// Whether a node of release 0.3.0 may have acknowledged an insert that a state with this catalog lacks.
+    pub fn may_lack_legacy_insert(&self) -> bool {
+        self.get_cluster_version() < ClusterVersion::V5 && self.has_direct_table()
     }
 
     pub fn iter_direct_keyspaces(&self) -> impl Iterator<Item = KeyspaceId> {
@@ -79,6 +86,9 @@ fn create_row(view: &mut View<'_, '_>, table: &Table, insert: &Insert) -> Result
         let live_value = record.value.get_live_value(view.time);
         let is_comparable = live_value.is_some_and(|live_value| live_value.get_byte_count() == value.get_byte_count())
             && !(is_planted(PlantedBug::CompareReferences) && value.as_inline().is_err());
+        if let Some(live_value) = live_value.filter(|_| is_comparable) {
+            require_intact_value(&table.name, &key.key, live_value)?;
+        }
         if is_comparable && live_value == Some(&view.load_written_value(value.clone())?) {
             return Ok(Commit::default());
         } else if live_value.is_some() || table.options.direct {

@@ -14,6 +14,7 @@ mod idempotency;
 mod indexed_row;
 mod insert;
 mod json_evaluator;
+mod lost_rows;
 mod overlay;
 mod payload_hash;
 mod pools;

@@ -9,6 +9,7 @@ use slotdb_format::model::{FailureReason, InvalidInput, encode_entry_value};
 use slotdb_format::time::Timestamp;
 
 use super::json_evaluator::EntryKeys;
+use super::lost_rows::find_lost_entries;
 use super::view::{Stop, View};
 use crate::catalog::Table;
 use crate::catalog::index::Index;
@@ -141,9 +142,11 @@ fn append_index_effects(
     effects: &mut Vec<Effect<LoggedValue>>,
 ) -> Result<(), Stop> {
     let (mut removed, mut added, mut added_bytes) = (Vec::new(), Vec::new(), 0);
+    let lost_entries = find_lost_entries(view, writes)?;
     for write in writes.iter().filter(|write| is_indexed(write.table)) {
+        let found_keys = lost_entries.get(&write.key);
         let old_keys = match &write.old {
-            Some(StoredValue::Live { value, .. }) => {
+            Some(StoredValue::Live { value, .. }) if found_keys.is_none() => {
                 Some(view.json.create_entry_keys(write.table, &write.key, value)?)
             }
             _ => None,
@@ -160,7 +163,10 @@ fn append_index_effects(
                 key.map(|entry| entry.map(|entry| index.split_entry(entry)))
             };
             // A row that predates a build may not fit the index; it then has no entry.
-            let old_key = get_key(&old_keys).ok().flatten().map(|(key, _)| key);
+            let old_key = match found_keys {
+                Some(keys) => keys.iter().find(|key| key.keyspace == index.keyspace).cloned(),
+                None => get_key(&old_keys).ok().flatten().map(|(key, _)| key),
+            };
             let (new_key, fields) = get_key(&new_keys)?.map_or((None, None), |(key, fields)| (Some(key), fields));
             added_bytes += fields.as_ref().map_or(0, Bytes::len);
             added_bytes += new_key.as_ref().map_or(0, |key| key.key.len() + write.key.key.len());

@@ -9,6 +9,7 @@ use slotdb_format::block::Record;
 use slotdb_format::collections::{HashMap, HashSet};
 use slotdb_format::limits::{MAX_EVALUATED_BYTES, MAX_INTENT_BYTES, MAX_READ_ROW_BYTES};
 use slotdb_format::log::{Effect, LoggedValue, StateKey, StoredValue};
+use slotdb_format::lost_value::{is_lost_value, require_intact_value};
 use slotdb_format::model::json::EditFailure;
 use slotdb_format::model::{
     Check, Condition, FailureReason, InvalidInput, Key, Mutation, MutationKind, MutationResult, Name, Outcome,
@@ -154,6 +155,7 @@ impl<'a> Evaluation<'a> {
             (Condition::Exists | Condition::Field { .. }, None) => Some(FailureReason::RowAbsent),
             (Condition::Exists, Some(_)) => None,
             (Condition::Field { path, comparison, operand }, Some(value)) => {
+                require_intact_value(&table.name, &row_key.key, value)?;
                 if self.counted_rows.insert(row_key.clone()) {
                     view.count_evaluation(value)?;
                     self.read_bytes += value.as_bytes().len();
@@ -301,6 +303,11 @@ impl<'a> Evaluation<'a> {
         let reject =
             |view: &View<'_, '_>, reason| Err(view.create_rejection(table, key.as_bytes(), reason, current.cloned()));
         let live_value = get_live_value(view, current);
+        if let Some(value) = live_value.filter(|value| is_lost_value(value) && !is_replacement(kind))
+            && !self.get_link(mutation_index).is_value_unused
+        {
+            require_intact_value(&table.name, key.as_bytes(), value)?;
+        }
         let (value, expires_at) = match (kind, live_value) {
             (MutationKind::Create { .. } | MutationKind::CreateUntil { .. }, Some(_)) => {
                 return reject(view, FailureReason::RowExists);

@@ -11,8 +11,9 @@ use slotdb_format::block::{BlockSlice, Record, RowBlock};
 use slotdb_format::codec::{decode_value, encode_value};
 use slotdb_format::ids::{IntentId, KeyspaceId, NodeId, Position, Sequence, WriterId};
 use slotdb_format::log::{Batch, Entries, Entry, LogCursor, LogHead, StateKey};
+use slotdb_format::lost_value::create_lost_value;
 use slotdb_format::model::*;
-use slotdb_format::segment::SegmentName;
+use slotdb_format::segment::{SegmentName, ValueReference};
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{EncodedSubmission, RequestError};
 use slotdb_lsm::segments::{MemorySegments, SegmentReader};
@@ -114,6 +115,7 @@ pub struct TestDatabase {
     /// How far the name of a segment is ahead of `time`.
     pub segment_lead_ms: i64,
     segment_count: u64,
+    lost_segments: BTreeSet<SegmentName>,
     follower: State,
     next_sequence: Sequence,
 }
@@ -129,6 +131,7 @@ impl TestDatabase {
             min_separated_bytes: None,
             segment_lead_ms: 0,
             segment_count: 0,
+            lost_segments: BTreeSet::new(),
             sequencer: Sequencer::new(&state),
             state,
             time: Timestamp(1000),
@@ -210,9 +213,16 @@ impl TestDatabase {
     }
 
     pub fn inline_entries(&self, entries: &Entries) -> Entries {
-        let references = Vec::from_iter(entries.iter_references());
-        let values = block_on(self.segments.read_values(&references, ReadPriority::Background)).unwrap();
-        entries.inline_values(&mut values.into_iter())
+        let read_value = |reference: ValueReference| match self.lost_segments.contains(&reference.segment) {
+            true => create_lost_value(&reference),
+            false => block_on(self.segments.read_values(&[reference], ReadPriority::Background)).unwrap().remove(0),
+        };
+        entries.inline_values(&mut entries.iter_references().map(read_value))
+    }
+
+    /// Deletes every segment. A later checkpoint has markers for their values.
+    pub fn lose_segments(&mut self) {
+        self.lost_segments.extend(std::mem::take(&mut *self.segments.objects.lock()).into_keys());
     }
 
     pub fn get_status(&mut self, intent_id: IntentId) -> IntentStatus {

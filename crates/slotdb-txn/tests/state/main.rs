@@ -11,6 +11,7 @@ mod harness;
 mod hashed_keys;
 mod index_options;
 mod indexes;
+mod lost_values;
 mod model;
 mod page_cache;
 mod prepared;

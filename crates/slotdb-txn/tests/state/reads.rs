@@ -72,7 +72,7 @@ fn the_change_feed_has_whole_transactions_and_resumes_inside_a_batch() {
     let last_position = database.commit(write_rows([put_seat((2, 1), "3")]));
     let query = Query::Changes { table: "seats".into(), range: KeyRange::prefix(1), after };
     let batches = &database.committed[database.committed.len() - 1..];
-    let response = database.state.get_snapshot().collect_changes(&query, batches).unwrap().into_response();
+    let response = database.state.get_snapshot().collect_changes(&query, batches).unwrap().into_response().unwrap();
     let put = ChangeKind::Put { value: create_json("2"), expires_at: Some(Timestamp(1005)) };
     let changes =
         vec![Change { key: (1, 1).into(), kind: ChangeKind::Delete }, Change { key: (1, 2).into(), kind: put }];

@@ -16,7 +16,7 @@ use slotdb_checkpoint::{
     ArchiveWriter, CheckpointRecord, Checkpointer, CollectionProgress, Collector, JobCounters, JobWorker, LayerMailbox,
     Publication, Retention, SegmentFetcher, StorageError, ZonalCollector, read_newest,
 };
-use slotdb_cluster::wire::requests::{PeerRequest, PeerResponse, read_from_writer};
+use slotdb_cluster::wire::requests::{PeerRequest, PeerResponse, read_from_writer, search_copies};
 use slotdb_cluster::{Input, ReadOutcome, VerdictJob};
 use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::model::ReadRequest;
@@ -99,6 +99,10 @@ impl Tasks {
         let (client, clock) = (peer_client.clone(), bucket.clone());
         segments.set_peers(Box::new(move |name, range| {
             read_from_writer(&*client, name, range, |timeout| clock.start_timer(timeout))
+        }));
+        let (client, clock) = (peer_client.clone(), bucket.clone());
+        segments.set_copy_search(Box::new(move |name, range| {
+            search_copies(&*client, name, range, |timeout| clock.start_timer(timeout))
         }));
         let history = History::new(bucket.clone(), cache.clone(), settings.history_step_bytes);
         let mailbox = Arc::<LayerMailbox>::default();

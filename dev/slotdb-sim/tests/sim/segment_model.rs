@@ -97,6 +97,16 @@ fn purge_deletes_segments_whose_names_are_ahead_of_log_time() {
     assert_found(&bounds, &[FinishPurgeByTime], Erasure);
 }
 
+#[test]
+fn only_a_value_without_any_copy_is_lost_and_its_row_stays() {
+    let bounds =
+        SegmentBounds { has_losses: true, pending_job_count: 1, ..create_bounds(&[FIRST], &[Other, Delete], 3) };
+    assert_safe(&bounds, LostValue);
+    assert_found(&bounds, &[IgnoreWriterCopy, MarkUnavailableSegment], Durability);
+    assert_found(&bounds, &[DropLostRow], LogOrder);
+    assert_found(&bounds, &[TreatMissAsAbsent], SnapshotRead);
+}
+
 fn create_long_bounds(inserts: &[Insert], operations: &[Operation], entry_count: usize) -> SegmentBounds {
     SegmentBounds { max_name_time: 1, ..create_bounds(inserts, operations, entry_count) }
 }

@@ -1,11 +1,13 @@
 //! The effects that reclaim expired rows.
 //!
 //! An expiry entry has no part of its row's value, so a row with index entries is read to find them.
+//! If its value is lost, or its segment is missing or damaged, the indexes are searched instead.
 //! Any write of the row after the job's snapshot finds it expired and removes those entries itself.
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use slotdb_format::log::{Effect, StateKey, StoredValue};
+use slotdb_format::lost_value::is_lost_value;
 use slotdb_lsm::{LoadError, yield_once};
 
 use super::pipeline::JobBudget;
@@ -43,13 +45,21 @@ impl<'a> ExpiredRows<'a> {
         indexed_rows.sort_unstable_by(|(_, left), (_, right)| left.cmp(right));
         let read_row = |row_index: usize| {
             let (table, row_key) = &indexed_rows[row_index];
-            async move { Ok::<_, LoadError>((table, row_key, snapshot.get_record(row_key).await?)) }
+            async move { (table, row_key, snapshot.get_record(row_key).await) }
         };
         let mut rows = stream::iter(0..indexed_rows.len()).map(read_row).buffer_unordered(MAX_CONCURRENT_READS);
         // Entries of unique indexes, which another row may have taken.
-        let mut unchecked_entries = Vec::new();
-        while let Some((table, row_key, record)) = rows.try_next().await? {
-            let Some(StoredValue::Live { value, .. }) = record.map(|record| record.value) else { continue };
+        let (mut unchecked_entries, mut unreadable_keys) = (Vec::new(), Vec::new());
+        while let Some((table, row_key, result)) = rows.next().await {
+            let value = match result.map(|record| record.map(|record| record.value)) {
+                Ok(Some(StoredValue::Live { value, .. })) if !is_lost_value(&value) => value,
+                Ok(Some(StoredValue::Tombstone) | None) => continue,
+                Err(error) if !snapshot.has_missing_segment() => return Err(error),
+                Ok(Some(StoredValue::Live { .. })) | Err(_) => {
+                    unreadable_keys.push(row_key.clone());
+                    continue;
+                }
+            };
             budget.add_read_bytes(value.as_bytes().len());
             for index in table.iter_maintained_indexes() {
                 // A row that predates a build may not fit the index; it then has no entry.
@@ -60,6 +70,11 @@ impl<'a> ExpiredRows<'a> {
             }
             yield_once().await;
         }
+        // Each of those entries still belongs to its expired row.
+        let found_entries = Box::pin(snapshot.search_index_entries(unreadable_keys)).await?;
+        effects.extend(
+            found_entries.into_values().flat_map(|entries| entries.keys).map(|key| Effect { key, value: None }),
+        );
         unchecked_entries.sort_unstable();
         let entries = snapshot.get_records(&unchecked_entries).await?;
         for (key, entry) in unchecked_entries.into_iter().zip(entries) {

@@ -38,6 +38,8 @@ pub struct SegmentBounds {
     pub put_count: u8,
     /// How many results of flush jobs may await their checkpoint. With 0, a job runs and is published in one step.
     pub pending_job_count: usize,
+    /// The store may lose a segment, and then its writer the copy in its memory.
+    pub has_losses: bool,
     pub bug: Option<SegmentBug>,
 }
 
@@ -68,4 +70,7 @@ pub enum SegmentBug {
     RaiseRecordBeforeSearch,
     AppendBeforeSearch,
     FinishPurgeByTime,
+    IgnoreWriterCopy,
+    MarkUnavailableSegment,
+    DropLostRow,
 }

@@ -1,7 +1,7 @@
 //! What must hold in every state of the model of segments. The reference is the log with every value inline.
 
 use super::bounds::Insert;
-use super::state::{Checkpoint, Effect, Entry, KEY_COUNT, Payload, PurgeStage, Snapshot, State};
+use super::state::{Checkpoint, Effect, Entry, KEY_COUNT, LOST_MARKER, Payload, Prefix, PurgeStage, Snapshot, State};
 use crate::oracle::{CheckResult, require};
 
 /// What a scenario must reach, or else its bounds exclude its purpose.
@@ -17,13 +17,19 @@ pub enum Situation {
     LoadedIndexKeys,
     /// A purge has finished, after which a segment is gone.
     FinishedPurge,
+    /// A checkpoint has a marker.
+    LostValue,
 }
 
 impl State {
     pub fn check_properties(&self) -> CheckResult {
         for entry in &self.log[self.checkpoint.position..self.committed_position] {
-            let is_lost = matches!(entry.effect, Effect::Write { payload, .. } if self.load_value(payload).is_err());
-            require!(!is_lost, Durability, "{entry:?} is not flushed, and its segment is missing");
+            let Effect::Write { payload, .. } = entry.effect else { continue };
+            require!(
+                self.load_value(payload).is_ok() || self.is_destroyed(payload),
+                Durability,
+                "{entry:?} is not flushed, and its segment is missing"
+            );
         }
         self.check_checkpoint()?;
         self.check_snapshots()?;
@@ -57,10 +63,19 @@ impl State {
 
     fn check_checkpoint(&self) -> CheckResult {
         let position = self.checkpoint.position;
+        let mut archive = Vec::from_iter(self.log[..position].iter().map(|&entry| self.inline_entry(entry)));
+        for ((expected, logged), archived) in archive.iter_mut().zip(&self.log).zip(&self.checkpoint.archive) {
+            if let (Effect::Write { payload, .. }, Effect::Write { payload: LOST_MARKER, .. }) =
+                (logged.effect, archived.effect)
+            {
+                require!(self.is_destroyed(payload), Durability, "{logged:?} is marked as lost, but has a copy");
+                *expected = *archived;
+            }
+        }
         let expected = Checkpoint {
             position,
-            rows: std::array::from_fn(|key| self.get_expected_row(position, key).map(Payload::Inline)),
-            archive: self.log[..position].iter().map(|&entry| self.inline_entry(entry)).collect(),
+            rows: std::array::from_fn(|key| Prefix(&archive).find_row(key)),
+            archive,
             intent_mask: self.get_prefix(position).get_intent_mask(),
         };
         require!(self.checkpoint == expected, LogOrder, "{:?} should be {expected:?}", self.checkpoint);
@@ -71,11 +86,18 @@ impl State {
     fn check_snapshots(&self) -> CheckResult {
         for (position, key) in (0..=self.committed_position).flat_map(|end| (0..KEY_COUNT).map(move |key| (end, key))) {
             let expected = self.get_expected_row(position, key);
+            let is_destroyed =
+                self.get_prefix(position).find_row(key).is_some_and(|payload| self.is_destroyed(payload));
             for checkpoint_position in 0..=position.min(self.checkpoint.position) {
                 for layer_start in 0..=checkpoint_position {
                     let snapshot = Snapshot { layer_start, checkpoint_position, position };
                     let row = self.read_row(snapshot, key);
-                    require!(row == Ok(expected), SnapshotRead, "{snapshot:?} reads {row:?} instead of {expected:?}");
+                    let has_failed = row.is_err() || row == Ok(Some(self.get_written_value(LOST_MARKER)));
+                    require!(
+                        row == Ok(expected) || (has_failed && is_destroyed),
+                        SnapshotRead,
+                        "{snapshot:?} reads {row:?} instead of {expected:?}"
+                    );
                 }
             }
         }
@@ -119,6 +141,7 @@ impl State {
                 inserts.any(|(segment, insert)| segment.is_acknowledged && self.find_logged_effect(insert).is_none()),
             ),
             (Situation::LoadedIndexKeys, references.any(|(segment, is_indexed)| is_indexed && !segment.has_index_keys)),
+            (Situation::LostValue, self.checkpoint.rows.contains(&Some(LOST_MARKER))),
             (Situation::FinishedPurge, is_collected && self.purge_stage == PurgeStage::Finished),
         ]
         .into_iter()

@@ -6,6 +6,8 @@ use super::bounds::{Operation, SegmentBounds, SegmentBug};
 use crate::model_check::search::Shared;
 
 pub const KEY_COUNT: usize = 2;
+/// Replaces a lost value in a checkpoint. No insert has this value.
+pub const LOST_MARKER: Payload = Payload::Inline(u8::MAX);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Payload {
@@ -113,6 +115,10 @@ pub struct Segment {
     pub has_index_keys: bool,
     pub landed_put_count: u8,
     pub exists: bool,
+    /// The store has lost it.
+    pub is_lost: bool,
+    /// It is lost, and its writer still has it.
+    pub has_copy: bool,
     /// Any leader may append its reference from now on.
     pub is_forwarded: bool,
     pub is_delete_in_flight: bool,
@@ -213,9 +219,24 @@ impl State {
         }
     }
 
+    pub fn find_segment(&self, payload: Payload) -> Option<&Segment> {
+        if let Payload::Reference(insert_index) = payload {
+            Some(&self.segments[usize::from(insert_index)])
+        } else {
+            None
+        }
+    }
+
+    /// Whether faults have destroyed every copy of the value.
+    pub fn is_destroyed(&self, payload: Payload) -> bool {
+        self.find_segment(payload).is_some_and(|segment| segment.is_lost && !segment.has_copy)
+    }
+
     pub fn load_value(&self, payload: Payload) -> Result<u8, MissingSegment> {
         match payload {
-            Payload::Reference(insert_index) if !self.segments[usize::from(insert_index)].exists => Err(MissingSegment),
+            _ if self.find_segment(payload).is_some_and(|segment| !segment.exists && !segment.has_copy) => {
+                Err(MissingSegment)
+            }
             _ => Ok(self.get_written_value(payload)),
         }
     }

@@ -1,7 +1,7 @@
 //! The steps of the model of segments, and the conditions under which the rules allow each.
 
 use super::bounds::{Operation, SegmentBug};
-use super::state::{Effect, Entry, Job, Payload, Prefix, PurgeStage, Segment, State};
+use super::state::{Effect, Entry, Job, LOST_MARKER, Payload, Prefix, PurgeStage, Segment, State};
 use crate::model_check::search::Model;
 use crate::oracle::CheckResult;
 
@@ -41,6 +41,8 @@ pub enum SegmentStep {
     SkipFold,
     SendDelete,
     LandDelete,
+    LoseObject,
+    LoseCopy,
 }
 
 impl State {
@@ -58,6 +60,8 @@ impl State {
             (SegmentStep::SkipFold, segment.awaits_fold && (is_logged || !segment.exists)),
             (SegmentStep::SendDelete, !segment.is_delete_in_flight && self.is_garbage(insert_index)),
             (SegmentStep::LandDelete, segment.is_delete_in_flight),
+            (SegmentStep::LoseObject, self.bounds.has_losses && segment.exists),
+            (SegmentStep::LoseCopy, segment.has_copy),
         ];
         steps.extend(
             candidates
@@ -176,17 +180,29 @@ impl State {
         if self.is_planted(SegmentBug::FlushUncommitted) { self.log.len() } else { self.committed_position }
     }
 
-    /// `None` if a segment is missing. A stored verdict is opaque to a job.
+    /// The value as a job finds it. The job cannot tell why a segment is missing, and no timeout decides safety.
+    fn inline_payload(&self, payload: Payload) -> Option<Payload> {
+        let skips_copy = self.find_segment(payload).is_some_and(|segment| match segment.exists {
+            true => self.is_planted(SegmentBug::MarkUnavailableSegment),
+            false => self.is_planted(SegmentBug::IgnoreWriterCopy),
+        });
+        let value = self.load_value(payload).ok().filter(|_| !skips_copy);
+        value.map(Payload::Inline).or(self.bounds.has_losses.then_some(LOST_MARKER))
+    }
+
+    /// `None` if a segment is missing, without losses. A stored verdict is opaque to a job.
     fn run_job(&self, start: usize, end: usize) -> Option<Job> {
         let (mut archive, parent) = (self.log[start..end].to_vec(), &self.checkpoint);
         for entry in &mut archive {
             if let Effect::Write { payload, .. } = &mut entry.effect {
-                *payload = Payload::Inline(self.load_value(*payload).ok()?);
+                *payload = self.inline_payload(*payload)?;
             }
         }
         let may_drop_removals = start == parent.position || self.is_planted(SegmentBug::DropRemovalByParent);
         let run = std::array::from_fn(|key| {
             let (_, payload) = Prefix(&archive).find_last_write(key)?;
+            let payload =
+                payload.filter(|payload| *payload != LOST_MARKER || !self.is_planted(SegmentBug::DropLostRow));
             let is_overwritten = self.is_planted(SegmentBug::FlushSharedLayer)
                 && Prefix(&self.log[end..self.committed_position]).find_last_write(key).is_some();
             let removes_nothing = may_drop_removals && payload.or(parent.rows[key]).is_none();
@@ -229,6 +245,8 @@ impl State {
                 let (landed_put_count, is_forwarded) = (old.landed_put_count + 1, old.is_forwarded || !is_refused);
                 Segment { exists: true, landed_put_count, is_forwarded, ..old }
             }
+            SegmentStep::LoseObject => Segment { exists: false, is_lost: true, has_copy: true, ..old },
+            SegmentStep::LoseCopy => Segment { has_copy: false, ..old },
             SegmentStep::Confirm => Segment { is_acknowledged: true, ..old },
             SegmentStep::SkipFold => Segment { awaits_fold: false, ..old },
             SegmentStep::SendDelete => Segment { is_delete_in_flight: true, ..old },
