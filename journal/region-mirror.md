@@ -1,6 +1,6 @@
 # Region mirror: the rules, checked on the real log
 
-[The asynchronous mode](asynchronous-mirror.md) is built on these rules, and [the synchronous one](synchronous-mirror.md) on others. This entry records the safety rules of both as `dev/slotdb-sim/tests/sim/mirror_model.rs` checks them, and what the check changed.
+[The asynchronous mode](asynchronous-mirror.md) is built on these rules, and [the synchronous one](synchronous-mirror.md) on others. This entry records the safety rules of both as the first model checked them, and what the check changed. The rules that were not built have since been [deleted from it](fence-old-primary.md#the-model).
 
 ## Problem
 

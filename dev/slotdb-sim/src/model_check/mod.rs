@@ -7,6 +7,7 @@
 pub mod direct;
 mod goal;
 pub mod mirror;
+pub mod mirror_commands;
 mod modular;
 mod observation;
 mod old_release;

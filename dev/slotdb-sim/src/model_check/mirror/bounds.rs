@@ -2,18 +2,6 @@
 
 use crate::model_check::{Assumption, Bounds, ProcessBounds};
 
-/// What a claim says about its epoch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Mode {
-    Async,
-    #[default]
-    Sync,
-    /// The log is the mirror of the other one.
-    Copy,
-    /// Stands for a seal: the epoch has no batch and no successor.
-    Sealed,
-}
-
 /// One of the two logs, relative to a node's region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Log {
@@ -33,38 +21,30 @@ pub enum Action {
     /// Takes over the mirror's log, also from its own epoch.
     StartCopy,
     Write,
-    /// A strong read, with probes if the node leads, and otherwise with a round in each log.
+    /// A strong read on a leader.
     Read,
-    RecordSynchronized,
-    RecordDetached,
-    RecordPromoted,
-    /// Ends its own epoch with a claim in this mode. `Copy` starts a switch-over.
-    ChangeMode(Mode),
-    Promote(Mode),
-    /// Acknowledges the one insert of the direct path.
-    AcknowledgeInsert,
-    FoldInsert,
-    /// Does nothing else. It steers a random walk toward a long sequence.
-    WaitUntil(Event),
+    /// Ends the mirror's log with a claim in mode `Promoting`.
+    EndLog,
+    /// Makes the ended log that of a primary. It also stands for the checkpoint of a promotion with loss.
+    ContinueLog,
 }
 
 /// What a scenario must reach, or else its bounds exclude its purpose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Event {
-    /// A valid claim keeps this mode.
-    Succession(Mode),
-    /// A valid claim in the same view, or a switch-over, changes the primary to this mode.
-    ModeChange(Mode),
-    /// The new view starts after `fork_count` batches.
+    /// A valid claim keeps the role of its predecessor.
+    Succession {
+        region: usize,
+    },
+    /// The mirror's log ends after `fork_count` batches.
     Promotion {
-        view: u8,
         fork_count: usize,
     },
     /// A promotion has dropped a revealed batch.
     Loss,
     /// A node may reveal the batch at `position`, in `view`, and none could before.
     Reveal {
-        view: u8,
+        view: u32,
         position: usize,
     },
     VoidClaim {
@@ -79,14 +59,9 @@ pub enum Event {
     },
     /// The rules forbid a claim that a takeover has made due.
     WithdrawnClaim,
-    /// A tail has returned a batch before it passed that batch's claim.
-    BatchBeforeClaim {
-        region: usize,
-    },
     StrongRead {
-        view: u8,
+        view: u32,
     },
-    FoldedInsert,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -105,17 +80,15 @@ pub struct MirrorBounds {
     pub assumptions: Vec<Assumption>,
     /// Otherwise a request is answered as soon as its result can no longer change, which needs far fewer states.
     pub delays_responses: bool,
-    pub initial_mode: Mode,
+    /// Otherwise answers wait for the mirror, and a promotion must lose nothing.
+    pub is_asynchronous: bool,
     pub window: u32,
     pub repeats_batches: bool,
     /// As in [`Bounds`], for each log.
     pub slot_count: u64,
     pub lost_response_count: u8,
     pub floor_raise_count: u8,
-    /// Otherwise the witness is in the mirror's bucket.
-    pub has_third_bucket: bool,
-    pub allows_loss: bool,
-    /// Each written batch refers to a segment in its own region.
+    /// Each batch of the primary refers to a segment.
     pub has_segments: bool,
     pub bug: Option<MirrorBug>,
 }
@@ -150,39 +123,14 @@ impl MirrorBounds {
     }
 }
 
-/// Each removes one rule. The *first* predecessor and head are those that a node knew when its candidacy started.
+/// Each removes one rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum MirrorBug {
     CopyUncommittedBatch,
-    CopyChecksFirstPredecessor,
-    /// A `copy` claim may follow any primary epoch of the view before it.
-    CopyEndsOldPrimary,
+    /// A node checks the role of the epoch that it knew when its candidacy started, and not of the one that it names.
+    CheckFirstPredecessor,
     ReleaseBeforeCopy,
-    SuccessorReleasesEarlierBatches,
-    SealReleasesBatches,
-    /// A node takes the mode of its cursor's epoch for every batch that its tail returns.
-    BatchTakesModeFromCursor,
-    /// A read derives the released position from the epochs of the batches, and misses an `async` epoch without any.
-    ReadMissesAsyncClaim,
     ProofFromPrimaryOnly,
     ProofFromMirrorOnly,
-    ReadIgnoresPromotion,
-    WitnessRecordDecreases,
-    RecordBeforeClaimIsValid,
-    DetachWithoutWitness,
-    DetachOnEarlierRecord,
-    /// A claim that changes the mode may name another epoch than the one in which that change was decided.
-    ModeChangeAfterAnyPredecessor,
-    SuccessorKeepsModeOfFirstPredecessor,
-    SynchronizedBeforeCatchUp,
-    SynchronizedInAsyncEpoch,
-    /// The released position of a `sync` claim is the first head, without the `async` batches that were in flight.
-    ReturnIgnoresBatchesInFlight,
-    ReturnBeforeFold,
-    PromoteWithoutWitness,
-    PromoterClaimsLaterView,
-    /// A switch-over compares the mirror with the first head, and not with its claim's `start`.
-    SwitchOverIgnoresBatchesInFlight,
-    LossyPromotionSkipsWitness,
     CopyBeforeSegment,
 }

@@ -1,20 +1,19 @@
-//! A model of a mirror of the log in a second region, which the product does not have yet.
+//! The copy and the promotion of a mirror, on two real logs.
 //!
-//! Each region's log is a [`System`](super::system::System), so it runs the real reader, takeover and writer. The
-//! model adds the mirror's rules, which `journal/region-mirror.md` states, around them. Region 0 starts as the
-//! primary. Node 0 leads it, and has a `copy` epoch in region 1.
+//! Each region's log is a [`System`](super::system::System), so it runs the real reader, takeover and writer, and its
+//! claims follow the real [`EpochRole`](slotdb_format::log::EpochRole). Region 0 is the primary. Node 0 leads it, and has
+//! a `Copy` epoch in region 1. The mode is constant: `synchronous` checks its changes, and `mirror_commands` the witnesses.
 
 mod bounds;
 mod claim;
 mod history;
 mod state;
 mod steps;
-mod witness;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-pub use bounds::{Action, Event, Log, MirrorBounds, MirrorBug, Mode, NodeBounds};
+pub use bounds::{Action, Event, Log, MirrorBounds, MirrorBug, NodeBounds};
 
 use state::State;
 

@@ -1,14 +1,13 @@
 //! The steps of the mirror's model, and the conditions under which the rules allow each action.
 
-use slotdb_format::ids::SlotNumber;
+use slotdb_format::log::EpochMode;
 use slotdb_format::time::Instant;
 use slotdb_log::LogWriter;
 
-use super::bounds::{Action, Log, MirrorBug, Mode};
-use super::claim::{Candidate, Purpose};
+use super::bounds::{Action, Log, MirrorBug};
+use super::claim::Candidate;
 use super::history::BatchId;
-use super::state::{Read, ReadStage, State};
-use super::witness::{Record, Status};
+use super::state::State;
 use crate::model_check::process::Decision;
 use crate::model_check::search::Model;
 use crate::model_check::system;
@@ -33,23 +32,16 @@ pub enum Step {
         batch_id: BatchId,
     },
     CopySegment(BatchId),
-    LandRecord {
-        witness_index: usize,
-        record: Record,
-    },
 }
 
-/// What an action does. It reads the witness in the same step, which omits nothing, since its PUTs may be delayed.
+/// What an action does.
 #[derive(Clone, Copy, Debug)]
 pub enum Effect {
     Follow { log: Log, leader_index: usize },
     StartRound(Log),
-    StartTakeover(Log, Purpose, Assumption),
+    StartTakeover(Log, EpochMode, Assumption),
     WriteBatch(BatchId),
-    StartRead(ReadStage),
-    SendRecord { witness_index: usize, record: Record },
-    AcknowledgeInsert,
-    None,
+    StartRead,
 }
 
 /// The steps of one class are all frequent or all rare in a part of a random walk.
@@ -59,7 +51,6 @@ pub enum StepClass {
     Actions,
     Node(usize),
     Copy,
-    Witness,
     None,
 }
 
@@ -69,14 +60,13 @@ impl Step {
             Self::Log { region, step } => step.get_classes().map(|class| StepClass::Log(region, class)),
             Self::Act { node_index, .. } => [StepClass::Node(node_index), StepClass::Actions],
             Self::CopyBatch { .. } | Self::CopySegment(_) => [StepClass::Copy, StepClass::None],
-            Self::LandRecord { .. } => [StepClass::Witness, StepClass::None],
         }
     }
 }
 
 /// [`Model::list_steps`] replaces the assumption with each one of the bounds.
-fn create_takeover(log: Log, purpose: Purpose) -> Effect {
-    Effect::StartTakeover(log, purpose, Assumption::default())
+fn create_takeover(log: Log, mode: EpochMode) -> Effect {
+    Effect::StartTakeover(log, mode, Assumption::default())
 }
 
 fn can_start_slot(writer: &LogWriter) -> bool {
@@ -96,117 +86,39 @@ impl State {
                 Some(Effect::Follow { log, leader_index })
             }
             Action::ReadLog(log) => is_idle(log).then_some(Effect::StartRound(log)),
-            Action::TakeOver => (is_idle(Log::Own) && self.get_known_end(node_index, Log::Own).claim.is_primary())
-                .then_some(create_takeover(Log::Own, Purpose::Succeed)),
+            Action::TakeOver => {
+                self.find_takeover(node_index, EpochMode::Async, EpochMode::Async).filter(|_| is_idle(Log::Own))
+            }
             Action::StartCopy => {
-                let purpose = Purpose::Copy { view: self.get_leader(node_index)?.1.view };
-                self.can_take_over(node_index, Log::Other).then_some(create_takeover(Log::Other, purpose))
+                (self.get_leader(node_index).is_some() && region == 0 && self.can_take_over(node_index, Log::Other))
+                    .then_some(create_takeover(Log::Other, EpochMode::Copy))
             }
-            Action::Write | Action::FoldInsert => {
-                let (writer, claim) = self.get_writer(node_index, Log::Own)?;
-                let (folds_insert, batch_index) = (action == Action::FoldInsert, writer.get_written_head().position.0);
-                let is_allowed = !folds_insert || self.history.insert_region == Some(region);
-                let batch_id = BatchId::new(batch_index as usize, writer.get_epoch_id(), region, folds_insert);
-                (is_allowed && claim.is_primary() && can_start_slot(writer)).then_some(Effect::WriteBatch(batch_id))
-            }
-            Action::Read if self.nodes[node_index].read.is_some() => None,
-            Action::Read if self.get_leader(node_index).is_some() => {
-                let has_old_proof =
-                    [Log::Own, Log::Other].iter().any(|&log| self.get_process(node_index, log).has_proof());
-                (!has_old_proof).then_some(Effect::StartRead(ReadStage::Probes))
+            Action::Write => {
+                let (writer, role) = self.get_writer(node_index, Log::Own)?;
+                let batch_id =
+                    BatchId::new(writer.get_written_head().position.0 as usize, writer.get_epoch_id(), region);
+                (role.mode == EpochMode::Async && can_start_slot(writer)).then_some(Effect::WriteBatch(batch_id))
             }
             Action::Read => {
-                (is_idle(Log::Own) && is_idle(Log::Other)).then_some(Effect::StartRead(ReadStage::Round(Log::Own)))
+                let has_old_proof =
+                    [Log::Own, Log::Other].iter().any(|&log| self.get_process(node_index, log).has_proof());
+                let is_reading = self.nodes[node_index].expected_read_count.is_some();
+                (self.get_leader(node_index).is_some() && !has_old_proof && !is_reading).then_some(Effect::StartRead)
             }
-            Action::RecordSynchronized => self.find_status_put(node_index, Status::Synchronized),
-            Action::RecordDetached => self.find_status_put(node_index, Status::Detached),
-            Action::WaitUntil(event) => self.history.events.contains(&event).then_some(Effect::None),
-            Action::RecordPromoted => self.find_promotion_put(node_index),
-            Action::ChangeMode(mode) => self.find_mode_change(node_index, mode),
-            Action::Promote(mode) => self.find_promotion(node_index, mode),
-            Action::AcknowledgeInsert => {
-                let (writer, claim) = self.get_leader(node_index)?;
-                let is_current = self.logs[region].get_log().get_epoch_id() == Some(writer.get_epoch_id());
-                let is_tracked = self.history.insert_region.is_none() && claim.view >= self.history.lossy_view;
-                (claim.mode == Mode::Async && is_current && is_tracked).then_some(Effect::AcknowledgeInsert)
-            }
+            Action::EndLog => self.find_takeover(node_index, EpochMode::Copy, EpochMode::Promoting),
+            Action::ContinueLog => self.find_takeover(node_index, EpochMode::Promoting, EpochMode::Async),
         }
+    }
+
+    /// A takeover in `mode` of the node's own log, if it knows that log to be in `known_mode`.
+    fn find_takeover(&self, node_index: usize, known_mode: EpochMode, mode: EpochMode) -> Option<Effect> {
+        (self.get_known_end(node_index, Log::Own).role.mode == known_mode && self.can_take_over(node_index, Log::Own))
+            .then_some(create_takeover(Log::Own, mode))
     }
 
     /// A takeover replaces the node's own epoch in `log`, but not a round or a candidacy without a claim.
     fn can_take_over(&self, node_index: usize, log: Log) -> bool {
         self.get_process(node_index, log).is_idle() || self.get_writer(node_index, log).is_some()
-    }
-
-    fn find_record_put(&self, mirror_region: usize, record: Record) -> Option<Effect> {
-        let witness_index = self.get_witness_index(mirror_region);
-        let current = self.witnesses[witness_index].record;
-        let may_decrease = self.bounds.is_planted(MirrorBug::WitnessRecordDecreases) && current.view == record.view;
-        (current < record || may_decrease).then_some(Effect::SendRecord { witness_index, record })
-    }
-
-    fn find_status_put(&self, node_index: usize, status: Status) -> Option<Effect> {
-        let (writer, claim) = self.get_writer(node_index, Log::Own)?;
-        let is_planted = |bug| self.bounds.is_planted(bug);
-        let copied_count = self.get_known_end(node_index, Log::Other).get_copied_count(claim.view);
-        let is_caught_up =
-            copied_count >= Some(claim.released_count) || is_planted(MirrorBug::SynchronizedBeforeCatchUp);
-        let is_allowed = (writer.is_active() || is_planted(MirrorBug::RecordBeforeClaimIsValid))
-            && (claim.mode == Mode::Sync || is_planted(MirrorBug::SynchronizedInAsyncEpoch))
-            && (status == Status::Detached || is_caught_up);
-        let record = Record { view: claim.view, claim_slot: writer.get_epoch_id().claim_slot, status };
-        self.find_record_put(1 - self.nodes[node_index].region, record).filter(|_| is_allowed)
-    }
-
-    /// The record that would promote the node's log from the view that the node knows.
-    fn create_promotion_record(&self, node_index: usize) -> Option<Record> {
-        let claim = self.get_known_end(node_index, Log::Own).claim;
-        let current = self.witnesses[self.get_witness_index(self.nodes[node_index].region)].record;
-        let is_lossy = (current.view, current.status) != (claim.view, Status::Synchronized);
-        let record = Record { view: claim.view + 1, claim_slot: SlotNumber(0), status: Status::Promoted { is_lossy } };
-        let is_allowed = claim.mode == Mode::Copy && current.view <= claim.view;
-        (is_allowed && (!is_lossy || self.bounds.allows_loss)).then_some(record)
-    }
-
-    fn find_promotion_put(&self, node_index: usize) -> Option<Effect> {
-        self.find_record_put(self.nodes[node_index].region, self.create_promotion_record(node_index)?)
-    }
-
-    fn find_promotion(&self, node_index: usize, mode: Mode) -> Option<Effect> {
-        let record = match self.bounds.bug {
-            Some(MirrorBug::PromoteWithoutWitness | MirrorBug::LossyPromotionSkipsWitness) => {
-                self.create_promotion_record(node_index)?
-            }
-            _ => self.witnesses[self.get_witness_index(self.nodes[node_index].region)].record,
-        };
-        let Record { view, status: Status::Promoted { is_lossy }, .. } = record else { return None };
-        let is_next_view = self.get_known_end(node_index, Log::Own).claim.is_copy_of(view - 1);
-        (is_next_view && self.can_take_over(node_index, Log::Own))
-            .then_some(create_takeover(Log::Own, Purpose::Promote { view, mode, is_lossy }))
-    }
-
-    fn find_mode_change(&self, node_index: usize, mode: Mode) -> Option<Effect> {
-        let (writer, claim) = self.get_leader(node_index)?;
-        let (epoch_id, is_planted) = (writer.get_epoch_id(), |bug| self.bounds.is_planted(bug));
-        let record = self.witnesses[self.get_witness_index(1 - self.nodes[node_index].region)].record;
-        let copied_count = self.get_known_end(node_index, Log::Other).get_copied_count(claim.view);
-        let batches = self.get_known_batches(node_index, Log::Own);
-        let is_allowed = match (claim.mode, mode) {
-            (Mode::Sync, Mode::Async) => {
-                let is_own_record =
-                    record.claim_slot == epoch_id.claim_slot || is_planted(MirrorBug::DetachOnEarlierRecord);
-                let is_detached = (record.view, record.status) == (claim.view, Status::Detached) && is_own_record;
-                is_detached || is_planted(MirrorBug::DetachWithoutWitness)
-            }
-            (Mode::Async, Mode::Sync) => {
-                self.history.is_insert_folded(batches) || is_planted(MirrorBug::ReturnBeforeFold)
-            }
-            (Mode::Sync, Mode::Copy) => copied_count >= Some(batches.len()),
-            (_, Mode::Sealed) => record.view > claim.view,
-            _ => false,
-        };
-        let purpose = Purpose::ChangeMode { epoch_id, mode, copied_count: copied_count.filter(|_| mode == Mode::Copy) };
-        is_allowed.then_some(create_takeover(Log::Own, purpose))
     }
 
     /// The batch that follows the written head of the node's `copy` epoch. A deposed leader goes on copying.
@@ -228,36 +140,24 @@ impl State {
                 let step = system::Step::Follow { process_index: node_index, leader_index };
                 self.apply_log_step(self.nodes[node_index].get_region(log), step)
             }
-            Effect::None => Ok(()),
             Effect::StartRound(log) => self.apply_decision(node_index, log, Decision::ReadRound),
-            Effect::StartTakeover(log, purpose, assumption) => {
-                let (region, first_end) = (self.nodes[node_index].get_region(log), self.get_known_end(node_index, log));
+            Effect::StartTakeover(log, mode, assumption) => {
+                let (region, first_role) =
+                    (self.nodes[node_index].get_region(log), self.get_known_end(node_index, log).role);
                 self.logs[region]
                     .update_process(node_index, |process, observer| process.take_over(assumption, observer))?;
-                self.nodes[node_index].make_mut().candidates[region] = Some(Candidate { purpose, first_end });
+                self.nodes[node_index].make_mut().candidates[region] = Some(Candidate { mode, first_role });
                 self.update_candidate(node_index, region);
                 Ok(())
             }
             Effect::WriteBatch(batch_id) => self.write_batch(node_index, Log::Own, batch_id),
-            Effect::StartRead(stage) => {
-                self.nodes[node_index].make_mut().read =
-                    Some(Read { stage, expected_count: self.history.revealed.len() });
-                if let ReadStage::Round(log) = stage {
-                    return self.apply_decision(node_index, log, Decision::ReadRound);
-                }
-                for &log in self.get_proof_logs(self.get_known_end(node_index, Log::Own).claim.mode) {
+            Effect::StartRead => {
+                self.nodes[node_index].make_mut().expected_read_count = Some(self.history.revealed.len());
+                for &log in self.get_proof_logs(node_index) {
                     if self.get_writer(node_index, log).is_some_and(|(writer, _)| writer.is_active()) {
                         self.apply_decision(node_index, log, Decision::Probe)?;
                     }
                 }
-                Ok(())
-            }
-            Effect::SendRecord { witness_index, record } => {
-                self.witnesses[witness_index].puts.insert(record);
-                Ok(())
-            }
-            Effect::AcknowledgeInsert => {
-                self.history.insert_region = Some(self.nodes[node_index].region);
                 Ok(())
             }
         }
@@ -282,9 +182,6 @@ impl Model for State {
                 log.list_steps(log_bounds).into_iter().filter(is_store_step).map(|step| Step::Log { region, step }),
             );
         }
-        for (witness_index, witness) in self.witnesses.iter().enumerate() {
-            steps.extend(witness.puts.iter().map(|&record| Step::LandRecord { witness_index, record }));
-        }
         for (node_index, node) in self.nodes.iter().enumerate() {
             if let Some(batch_id) = self.find_batch_to_copy(node_index) {
                 steps.push(
@@ -296,18 +193,15 @@ impl Model for State {
                     },
                 );
             }
-            if node.read.is_some_and(|read| read.stage != ReadStage::Probes) {
-                continue;
-            }
             for (action_index, &action) in
                 node.remaining_actions.iter().enumerate().take(self.bounds.lookahead_count + 1)
             {
                 let create_step = |effect| Step::Act { node_index, action_index, effect };
                 match self.find_effect(node_index, action) {
-                    Some(Effect::StartTakeover(log, purpose, _)) => {
+                    Some(Effect::StartTakeover(log, mode, _)) => {
                         let assumptions = self.bounds.assumptions.iter();
                         steps.extend(
-                            assumptions.map(|&assumption| create_step(Effect::StartTakeover(log, purpose, assumption))),
+                            assumptions.map(|&assumption| create_step(Effect::StartTakeover(log, mode, assumption))),
                         );
                     }
                     effect => steps.extend(effect.map(create_step)),
@@ -326,7 +220,6 @@ impl Model for State {
             }
             Step::CopyBatch { node_index, batch_id } => self.write_batch(node_index, Log::Other, batch_id)?,
             Step::CopySegment(batch_id) => _ = self.copied_segments.insert(batch_id),
-            Step::LandRecord { witness_index, record } => self.witnesses[witness_index].land_put(record),
         }
         self.finish_step()
     }
