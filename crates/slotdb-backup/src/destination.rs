@@ -115,6 +115,12 @@ pub async fn read_predecessor_id(client: &ObjectClient) -> Result<Option<Databas
     }
 }
 
+/// Records in `successor` that it replaces `source`, which must be sealed. It keeps an earlier record.
+pub async fn record_predecessor(source: &ObjectClient, successor: &ObjectClient) -> Result<(), StorageError> {
+    let Some(source_id) = source.get_object(DATABASE_PATH).await? else { return Ok(()) };
+    create_object(successor, PREDECESSOR_PATH, source_id.bytes).await.map(drop)
+}
+
 async fn read_database_id(client: &ObjectClient, path: &str) -> Result<Option<DatabaseId>, StorageError> {
     let id = client.get_object(path).await?.map(|object| decode_object(ObjectKind::Database, &object.bytes));
     id.transpose().map_err(|source| StorageError::Damaged { path: path.to_owned(), source })

@@ -22,14 +22,16 @@ mod verify;
 
 pub use backup::{back_up_database, check_history_start};
 pub use copy::CopySummary;
-pub use destination::{PrefixKind, classify_prefix, has_log, is_backup, read_predecessor_id, validate_destination};
+pub use destination::{
+    PrefixKind, classify_prefix, has_log, is_backup, read_predecessor_id, record_predecessor, validate_destination,
+};
 pub use increment::extend_backup;
 pub use legacy_clock::read_legacy_clock;
 pub use log::{LogEntry, scan_log};
 pub use log_goal::find_log_goal;
 pub use mirror::{
-    complete_mirror, drain_inbox, list_unfolded_inserts, promote_database, read_mirror_setting, read_promotion,
-    reserve_mirror, seed_mirror,
+    complete_mirror, drain_inbox, list_unfolded_inserts, promote_database, read_mirror_setting, read_primary_url,
+    read_promotion, reserve_mirror, seed_mirror, write_primary_url,
 };
 pub use restore::{cut_over_database, restore_database};
 pub use seal::{check_sealable, seal_and_read_catalog, seal_database, validate_seal};

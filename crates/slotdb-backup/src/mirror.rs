@@ -4,7 +4,9 @@ use std::future::ready;
 use std::time::Instant;
 
 use futures::TryStreamExt;
-use slotdb_checkpoint::{INCOMPLETE_COPY, PurgeProgress, StorageError, read_floor, read_newest, require_floor};
+use slotdb_checkpoint::{
+    CheckpointBucket, INCOMPLETE_COPY, PurgeProgress, StorageError, read_floor, read_newest, require_floor,
+};
 use slotdb_format::ids::{DatabaseId, NodeId, Position};
 use slotdb_format::log::LogPoint;
 use slotdb_format::model::{Intent, MirrorSetting, Operation, Query, QueryResult};
@@ -14,20 +16,21 @@ use slotdb_format::stored::witness::{Witness, WitnessLocation, WitnessStatus};
 use slotdb_format::wire::MIRROR_SLOT_INTERVAL;
 use slotdb_history::UncopiedBatches;
 use slotdb_lsm::compaction::TreeConfig;
-use slotdb_mirror::{Promoter, Promotion, find_promotion, finish_copy, read_witness};
+use slotdb_mirror::{OldPrimary, Promoter, Promotion, find_promotion, finish_copy, read_witness};
 use slotdb_mirror::{RESERVATION, check_reservation, create_reservation, require_location};
 use slotdb_store::{
     HistoryScanner, ObjectClient, RETRY_TIMEOUT, StorageConfig, create_table_cache, start_engine, start_threads,
 };
-use slotdb_txn::{Catalog, State};
+use slotdb_txn::State;
 
 use crate::copy::{CopyKind, DatabaseCopy, create_not_empty_error, require_empty_prefix};
 use crate::destination::{DATABASE_PATH, read_copy_id, require_finished_copy};
 use crate::fallback::open_source;
 use crate::inbox::{list_inbox, read_objects};
 use crate::restore::write_state;
-use crate::scan::create_scanner;
-use crate::seal::close_direct_path;
+use crate::seal::{close_direct_path, read_tail_and_catalog};
+
+const PRIMARY_URL_PATH: &str = "primary";
 
 /// Creates the witnesses of a new mirror of the database `primary_id` in the empty prefixes `mirror` and `third_bucket`,
 /// which has its URL. Returns the mirror's id. It continues an earlier call with the same arguments, whose result is
@@ -86,7 +89,7 @@ pub async fn seed_mirror(
 pub async fn promote_database(
     (mirror, third_bucket): (&ObjectClient, Option<&ObjectClient>),
     mirror_id: DatabaseId,
-    accepts_loss: bool,
+    old_primary: Option<&dyn OldPrimary>,
 ) -> Result<Promotion, StorageError> {
     // An unfinished seed must not end its primary.
     let problem = match futures::try_join!(require_floor(mirror), require_finished_copy(mirror), read_copy_id(mirror)) {
@@ -104,7 +107,7 @@ pub async fn promote_database(
     let cache = create_table_cache(mirror.clone(), &StorageConfig::default());
     let create_engine = || start_engine(cache.clone(), TreeConfig::default());
     let draw_integer = rand::random_range;
-    Promoter { mirror, third_bucket, mirror_id, accepts_loss, create_engine, draw_integer }.promote_mirror().await
+    Promoter { mirror, third_bucket, mirror_id, old_primary, create_engine, draw_integer }.promote_mirror().await
 }
 
 /// Fails unless `mirror` was a mirror of the database `primary_id`, and its promotion has finished.
@@ -123,22 +126,23 @@ pub async fn read_promotion(mirror: &ObjectClient, primary_id: DatabaseId) -> Re
     Err(StorageError::InvalidArgument(problem))
 }
 
-/// The setting at the end of the regional log.
+/// A setting that was current during the call. It needs only what a seal needs, and ends while the log grows.
 pub async fn read_mirror_setting(client: &ObjectClient) -> Result<Option<MirrorSetting>, StorageError> {
-    let record = read_newest(client).await?.record;
-    let (mut catalog, head) = (Catalog::clone(&record.catalog), record.cursor.head);
-    let mut scanner = create_scanner(client, record, head, UncopiedBatches::Ignore);
-    while let Some(committed) = scanner.read_batch().await? {
-        committed
-            .batch
-            .iter_inline_entries()
-            .flat_map(|(_, entry)| entry.effects)
-            .for_each(|effect| catalog.apply_effect(&effect));
-    }
+    let (_, catalog) = read_tail_and_catalog(client, |_| false).await?;
     match catalog.get_mirror() {
         Some(_) => Ok(catalog.find_mirror(read_copy_id(client).await?).cloned()),
         None => Ok(None),
     }
+}
+
+/// Records in the prefix of `mirror` where a promoter finds the primary.
+pub async fn write_primary_url(mirror: &ObjectClient, url: &str) -> Result<(), StorageError> {
+    mirror.put_object(PRIMARY_URL_PATH, url.to_owned().into(), PutCondition::Overwrite).await
+}
+
+/// `None` for a mirror of release 0.5.0. The object has no checksum, so the caller must check the id of that database.
+pub async fn read_primary_url(mirror: &ObjectClient) -> Result<Option<String>, StorageError> {
+    Ok(mirror.get_object(PRIMARY_URL_PATH).await?.and_then(|object| String::from_utf8(object.bytes.into()).ok()))
 }
 
 /// Closes the direct path, and waits until a leader has logged the stored inserts, since a mirror gets only the log.
@@ -179,7 +183,8 @@ pub async fn list_unfolded_inserts(client: &ObjectClient) -> Result<Vec<Intent>,
     let record = read_newest(client).await?.record;
     let reader = record.open_reader(&create_table_cache(client.clone(), &StorageConfig::default()))?;
     let (mut state, head) = (State::new(record.to_checkpoint(reader)), record.cursor.head);
-    let mut scanner = HistoryScanner::new(client.clone(), record.into(), head, UncopiedBatches::Ignore);
+    let mut scanner =
+        HistoryScanner::new(client.clone(), record.into(), head, UncopiedBatches::Ignore).keep_references();
     while let Some(batch) = scanner.read_batch().await? {
         state.apply_committed(batch);
     }

@@ -114,7 +114,7 @@ async fn stop_leader(client: &ObjectClient) -> Result<(), StorageError> {
     };
     // Verifying the parent of a damaged checkpoint could take longer than nodes wait for the next fence.
     let read_resume_slot = async || match read_newest(client).await {
-        Err(StorageError::Damaged { .. }) => Ok(read_floor(client).await?.0.slot),
+        Err(StorageError::Damaged { .. } | StorageError::Missing { .. }) => Ok(read_floor(client).await?.0.slot),
         newest => newest.map(|newest| newest.record.cursor.resume_slot),
     };
     let mut last_fence: Option<SlotNumber> = None;
@@ -172,13 +172,20 @@ pub(crate) async fn read_tail(
     client: &ObjectClient,
     is_sufficient: impl Fn(LogCursor) -> bool,
 ) -> Result<LogTail, StorageError> {
-    let result = tokio::select! {
+    read_tail_and_catalog(client, is_sufficient).await.map(|(tail, _)| tail)
+}
+
+/// As [`read_tail`], and also returns the catalog there.
+pub(crate) async fn read_tail_and_catalog(
+    client: &ObjectClient,
+    is_sufficient: impl Fn(LogCursor) -> bool,
+) -> Result<(LogTail, Arc<Catalog>), StorageError> {
+    tokio::select! {
         result = read_log(client, |_| false) => result,
         goal = find_log_goal(client.clone()) => {
             read_log(client, |cursor| is_sufficient(cursor) || cursor.head.position >= goal).await
         }
-    };
-    result.map(|(tail, _)| tail)
+    }
 }
 
 /// Reads to the end, or until `is_done`. Starts again from a later checkpoint if the floor overtakes it.

@@ -4,6 +4,7 @@
 //! The functions are asynchronous but need no runtime, so the simulation runs them too.
 mod copy;
 mod epoch;
+mod fence;
 mod history;
 mod identity;
 mod promotion;
@@ -13,6 +14,7 @@ mod witness;
 
 pub use copy::{CopyTask, finish_copy, run_copy};
 pub use epoch::MirrorBucket;
+pub use fence::{OldPrimary, StoppedPrimary};
 pub use history::{create_seed_cursor, draw_start_position, get_first_slot, restart_history};
 pub use identity::{read_mirror_checkpoint, require_location};
 pub use promotion::{Promoter, Promotion, find_promotion};

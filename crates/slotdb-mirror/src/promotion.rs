@@ -3,7 +3,7 @@
 //! A promotion raises the witnesses, and ends the log with a claim in mode `Promoting`. If the log then says that the mirror
 //! is synchronous, no client has seen a later position, and another claim continues the log as a primary's. Otherwise the
 //! old primary may have given the next positions to other entries, so the state at the fork is published as a checkpoint at
-//! a much later position. Any number of processes may run it at once, and any of them completes an interrupted one.
+//! a much later position, once the old primary can acknowledge nothing more. Any number of processes may run it at once, and any of them completes an interrupted one.
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -22,6 +22,7 @@ use slotdb_log::SlotPolicy;
 use slotdb_txn::Catalog;
 
 use crate::epoch::{MirrorBucket, MirrorEpoch, TakeoverResult, read_log};
+use crate::fence::{OldPrimary, fence_primary, has_witness_lease};
 use crate::history::{draw_start_position, restart_history};
 use crate::identity::read_mirror_checkpoint;
 use crate::source::{BatchQueue, BatchSource};
@@ -47,6 +48,8 @@ struct Fork {
     /// Just after the promoting claim.
     cursor: LogCursor,
     is_lossless: bool,
+    /// As in [`has_witness_lease`].
+    has_witness_lease: bool,
     /// The last batches before it.
     queue: BatchQueue,
     /// The end of the last of those that refers to a segment.
@@ -58,8 +61,8 @@ pub struct Promoter<'a, B, E, R> {
     /// The prefix that the mirror's witness names.
     pub third_bucket: Option<&'a B>,
     pub mirror_id: DatabaseId,
-    /// Otherwise a promotion that could lose a write fails, if possible before it has changed anything.
-    pub accepts_loss: bool,
+    /// Without it, a promotion that could lose a write fails, if possible before it has changed anything.
+    pub old_primary: Option<&'a dyn OldPrimary>,
     /// Gives an engine on `mirror`.
     pub create_engine: E,
     /// Gives a random element of its argument.
@@ -87,7 +90,7 @@ pub fn find_promotion(record: &CheckpointRecord, witness: &Witness) -> Option<Pr
     Some(Promotion { fork_position: gap.start, start_position: gap.end, fork_time })
 }
 
-impl<B, E, R> Promoter<'_, B, E, R>
+impl<'a, B, E, R> Promoter<'a, B, E, R>
 where
     B: MirrorBucket,
     E: Fn() -> Result<Engine, StorageError>,
@@ -95,13 +98,13 @@ where
 {
     /// Promotes the mirror unless it has been.
     pub async fn promote_mirror(mut self) -> Result<Promotion, StorageError> {
-        let (mirror, mut lossy_fork) = (self.mirror, None);
+        let (mirror, mut lossy_fork, mut is_fenced) = (self.mirror, None, false);
         for _ in 0..MAX_ATTEMPTS {
             let Newest { record, floor_condition } = read_mirror_checkpoint(mirror, self.mirror_id).await?;
             if record.cursor.get_role().mode == EpochMode::Async {
                 return self.read_promotion(&record).await;
             }
-            let Some(Fork { cursor: fork, queue, last_reference_position, .. }) = &lossy_fork else {
+            let Some(Fork { cursor: fork, queue, last_reference_position, has_witness_lease, .. }) = &lossy_fork else {
                 match self.end_log(&record).await? {
                     Some(fork) if fork.cursor.get_role().mode == EpochMode::Async => {
                         return self.read_promotion(&record).await;
@@ -113,11 +116,19 @@ where
                 }
                 continue;
             };
-            self.require_accepted_loss()?;
+            let old_primary = self.require_accepted_loss()?;
             let number = record.number;
             let mut source = BatchSource::new(mirror.clone(), queue.clone(), record.cursor.head);
             source.min_queued_position = *last_reference_position;
-            match write_state(record, source, (self.create_engine)()?, fork).await {
+            let fencing = async {
+                if !is_fenced {
+                    fence_primary(old_primary, *has_witness_lease, mirror).await?;
+                }
+                Ok::<_, StorageError>(())
+            };
+            let (fenced, written) = futures::join!(fencing, write_state(record, source, (self.create_engine)()?, fork));
+            fenced.map(|()| is_fenced = true)?;
+            match written {
                 Ok(record) => {
                     let start_position = draw_start_position(fork.head.position, &mut self.draw_integer);
                     publish_record(mirror, skip_positions(record, fork, start_position), floor_condition).await?;
@@ -138,9 +149,9 @@ where
             .ok_or_else(|| StorageError::InvalidArgument("the prefix holds a database that is no mirror".to_owned()))
     }
 
-    fn require_accepted_loss(&self) -> Result<(), StorageError> {
+    fn require_accepted_loss(&self) -> Result<&'a dyn OldPrimary, StorageError> {
         let problem = "the mirror is not synchronous, or its primary has stopped waiting for it, so a promotion loses the writes that it lacks; pass --accept-loss";
-        self.accepts_loss.then_some(()).ok_or_else(|| StorageError::InvalidArgument(problem.to_owned()))
+        self.old_primary.ok_or_else(|| StorageError::InvalidArgument(problem.to_owned()))
     }
 
     fn create_claim(&mut self, mode: EpochMode) -> (NodeId, EpochMode, SlotPolicy) {
@@ -148,9 +159,20 @@ where
         (NodeId(high << 64 | low), mode, SlotPolicy { window: 1, ..SlotPolicy::default() })
     }
 
-    /// Returns the revoked revision, which is final from then on. Unless loss is accepted, it changes nothing if a promotion
-    /// with `catalog` could lose a write.
+    /// Returns the revoked revision, which is final from then on. It changes nothing if a promotion with `catalog` could
+    /// lose a write, unless that is accepted and the old primary can be stopped.
     async fn raise_witnesses(&self, catalog: &Catalog) -> Result<u64, StorageError> {
+        let primary_without_lease =
+            self.old_primary.filter(|_| !is_synchronous(catalog, 0) && !has_witness_lease(catalog));
+        // A removal is the first cause to report, and a forced one may have detached only the mirror's witness.
+        if (self.third_bucket.is_some() || primary_without_lease.is_some())
+            && let Some((witness, _)) = read_witness(self.mirror).await?
+        {
+            raise_status(&witness, WitnessStatus::Promoted)?;
+        }
+        if let Some(old_primary) = primary_without_lease {
+            old_primary.check_stoppable().await?;
+        }
         let raise = |witness: &Witness| {
             if witness.status == WitnessStatus::Attached && !is_synchronous(catalog, witness.revoked_revision) {
                 self.require_accepted_loss()?;
@@ -181,26 +203,23 @@ where
             apply_catalog_effects(&mut catalog.lock(), &batch.batch);
             queue.push_batch(batch);
         };
-        let reading = read_log(self.mirror, record.cursor, on_batch);
-        let (tail, revoked_revision) = match self.accepts_loss {
-            true => futures::try_join!(reading, self.raise_witnesses(&record.catalog))?,
-            false => {
-                let tail = reading.await?;
-                if tail.is_none() {
-                    return Ok(None);
-                }
-                let catalog = catalog.lock().clone();
-                (tail, self.raise_witnesses(&catalog).await?)
-            }
-        };
-        let Some(tail) = tail else { return Ok(None) };
+        let Some(tail) = read_log(self.mirror, record.cursor, on_batch).await? else { return Ok(None) };
+        let read_catalog = catalog.lock().clone();
+        let revoked_revision = self.raise_witnesses(&read_catalog).await?;
         let claim = self.create_claim(EpochMode::Promoting);
         let cursor = match MirrorEpoch::take_over(self.mirror.clone(), tail, claim, on_batch).await? {
             TakeoverResult::Active(epoch) => epoch.get_read_cursor(),
             TakeoverResult::Refused(cursor) => cursor,
         };
         let is_lossless = is_synchronous(&catalog.lock(), revoked_revision);
-        let fork = Fork { cursor, is_lossless, queue, last_reference_position: last_reference_position.into_inner() };
+        let has_witness_lease = has_witness_lease(&catalog.lock());
+        let fork = Fork {
+            cursor,
+            is_lossless,
+            has_witness_lease,
+            queue,
+            last_reference_position: last_reference_position.into_inner(),
+        };
         Ok((cursor.get_role().mode != EpochMode::Copy).then_some(fork))
     }
 

@@ -24,7 +24,7 @@ pub async fn check_witness(
     let cause = match mirror.start_request(StoreRequest::Get(ObjectName::Witness)).await {
         StoreResponse::Found(object) => match Witness::decode(&object.bytes) {
             Ok(witness) if (witness.primary_id, witness.mirror_id) == (primary_id, mirror_id) => {
-                return WitnessReading::Found(witness.status);
+                return WitnessReading::Found { status: witness.status, revoked_revision: witness.revoked_revision };
             }
             Ok(witness) => format!("its prefix holds mirror {} of database {}", witness.mirror_id, witness.primary_id),
             Err(error) => format!("its object witness cannot be read: {error}"),

@@ -123,7 +123,7 @@ fn get_client(context: &Context, setting: MirrorSetting) -> Arc<MirrorClient> {
 async fn promote_own_mirror(context: &Arc<Context>, client: &MirrorClient) -> Result<Promotion, String> {
     let third_bucket = client.open_for_writes(WitnessLocation::ThirdBucket).await?;
     let mirror = ObjectClient::from_bucket(&context.options.bucket);
-    let promotion = promote_database((&mirror, Some(&third_bucket.client)), context.identity.database_id, false);
+    let promotion = promote_database((&mirror, Some(&third_bucket.client)), context.identity.database_id, None);
     promotion.await.map_err(|error| error.to_string())
 }
 

@@ -3,24 +3,24 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use slotdb::Position;
-use slotdb_backup::check_sealable;
 use slotdb_backup::{
-    CopySummary, LogPoint, back_up_database, check_history_start, cut_over_database, extend_backup, is_backup,
-    restore_database, validate_destination,
+    CopySummary, LogPoint, back_up_database, check_history_start, check_sealable, cut_over_database, extend_backup,
+    is_backup, record_predecessor, restore_database, validate_destination,
 };
 use slotdb_format::time::Timestamp;
 use slotdb_store::{Bucket, ObjectClient};
 
 use super::Source;
-use super::seal::{confirm_seal, seal_source};
+use super::seal::{SealPlan, confirm_seal};
 use super::verify::describe_unconfirmed;
 use crate::bucket_args::BucketArgs;
 use crate::confirmation::ConfirmationArgs;
 use crate::data::output::{Incomplete, Printer};
+use crate::mirror::MirrorAccessArgs;
 
 const UNCHANGED_SOURCE: &str = "the source was not changed";
 const SEALED_SOURCE: &str = "the source is sealed, so restore it into a new prefix without --seal-source";
@@ -60,11 +60,13 @@ pub struct RestoreArgs {
     /// Restore the state at this log time, such as 2030-01-31T12:00:00Z.
     #[arg(long, conflicts_with = "position", value_name = "RFC_3339")]
     time: Option<chrono::DateTime<chrono::Utc>>,
-    /// Seal the source, as `slotdb seal` does, so that only the new database accepts writes.
+    /// Seal the source, as `slotdb seal` does, and remove its mirror, so that only the new database accepts writes.
     #[arg(long)]
     pub(super) seal_source: bool,
     #[command(flatten)]
     confirmation: ConfirmationArgs,
+    #[command(flatten)]
+    access: MirrorAccessArgs,
 }
 
 #[derive(Serialize)]
@@ -107,33 +109,42 @@ pub async fn run_restore(args: RestoreArgs, source: &Source, printer: &mut Print
         Ok(restore_database(&source.client, destination, point, on_progress).await?)
     };
     if !args.seal_source {
-        return print_summary(&bucket, printer, run_copy(&bucket, restore).await?);
+        let exit_code = print_summary(&bucket, printer, run_copy(&bucket, restore).await?)?;
+        // A backup and a mirror are not sealable.
+        if let Ok(Some(_)) = check_sealable(&source.client).await {
+            record_sealed_source(source, &bucket).await?;
+        }
+        return Ok(exit_code);
     }
     confirm_seal(&args.confirmation, source).await?;
     // A seal cannot be undone, so whatever can fail is tried before it.
     bucket.check_requirements().await.context("cannot write to the destination; the source was not changed")?;
     let successor = Some(bucket.get_url().to_owned());
-    let earlier_seal = check_sealable(&source.client).await.context(UNCHANGED_SOURCE)?;
-    if let Some(seal) = earlier_seal.filter(|seal| seal.successor != successor) {
-        bail!("the earlier seal cannot be changed: {seal}; {SEALED_SOURCE}");
-    }
+    let plan = SealPlan::prepare(source, &args.access, successor).await.context(UNCHANGED_SOURCE)?;
     if point.is_none() {
-        return print_summary(&bucket, printer, cut_over(source, &bucket, successor).await?);
+        return print_summary(&bucket, printer, cut_over(source, &bucket, &plan).await?);
     }
     let summary = run_copy(&bucket, restore).await.context(UNCHANGED_SOURCE)?;
     let exit_code = print_summary(&bucket, printer, summary)?;
     let advice = "the copy is complete, but the source may not be sealed; run `slotdb seal`";
-    seal_source(source, successor).await.map_err(|error| Incomplete::new(&error, advice))?;
-    Ok(exit_code)
+    plan.seal_source().await.map_err(|error| Incomplete::new(&error, advice))?;
+    record_sealed_source(source, &bucket).await.map(|()| exit_code)
+}
+
+/// Lets the nodes of the finished copy in `bucket` serve beside nodes of `source` that cannot read its seal.
+async fn record_sealed_source(source: &Source, bucket: &Bucket) -> anyhow::Result<()> {
+    let advice = "the copy is complete and the source is sealed; stop the source's nodes, or start the copy's with --database-id";
+    let result = record_predecessor(&source.client, &ObjectClient::new(bucket.get_object_store())).await;
+    result.map_err(|error| Incomplete::new(&error.into(), advice).into())
 }
 
 /// Seals `source` and restores its last state into `bucket`. An error says how to continue.
-async fn cut_over(source: &Source, bucket: &Bucket, successor: Option<String>) -> anyhow::Result<CopySummary> {
+async fn cut_over(source: &Source, bucket: &Bucket, plan: &SealPlan<'_>) -> anyhow::Result<CopySummary> {
     let mut advice = None;
     let result = run_copy(bucket, async |destination, on_progress| {
         let seal = async || {
             advice = Some("the source may be sealed; run the command again into a new prefix");
-            seal_source(source, successor).await?;
+            plan.seal_source().await?;
             advice = Some(SEALED_SOURCE);
             Ok(())
         };

@@ -2,6 +2,7 @@
 
 mod copy;
 mod log;
+mod old_primary;
 mod promotion;
 mod seal;
 mod verify;
@@ -35,7 +36,7 @@ pub enum MaintenanceCommand {
     Restore(Invocation<copy::RestoreArgs>),
     /// Retire a database for good: its nodes refuse every read and write. It can still be restored.
     Seal(Invocation<seal::SealArgs>),
-    /// Make a mirror the primary. It needs nothing from the old primary, which stops once it can reach the mirror.
+    /// Make a mirror the primary. It first makes sure that the old primary acknowledges nothing more.
     Promote(Invocation<promotion::PromoteArgs>),
     /// Seal a primary whose mirror was promoted, and print the writes that the mirror lacks.
     LostWrites(Invocation<promotion::LostWritesArgs>),

@@ -10,11 +10,13 @@ use slotdb_backup::{
     LogEntry, list_unfolded_inserts, promote_database, read_mirror_setting, read_promotion, scan_log, seal_database,
 };
 use slotdb_format::log::DatabaseSeal;
+use slotdb_format::stored::witness::WitnessStatus;
 use slotdb_mirror::{Promotion, read_witness};
 use slotdb_store::{ObjectClient, StorageError};
 
 use super::Source;
 use super::log::{describe_entry, format_entry};
+use super::old_primary::{OldPrimaryArgs, PrimaryBucket};
 use crate::data::output::{Incomplete, Printer, escape_controls, format_key, format_time, format_value};
 use crate::mirror::{MirrorAccessArgs, WitnessAccessArgs};
 
@@ -23,6 +25,8 @@ pub struct PromoteArgs {
     /// Give up the primary's writes that the mirror lacks. Only a synchronous mirror is promoted without it.
     #[arg(long)]
     accept_loss: bool,
+    #[command(flatten)]
+    old_primary: OldPrimaryArgs,
     #[command(flatten)]
     access: WitnessAccessArgs,
 }
@@ -58,13 +62,19 @@ pub async fn run_promote(args: PromoteArgs, source: &Source, printer: &mut Print
         bucket.select_checksum().await.with_context(|| format!("cannot write to the witness {url}"))?;
         third_bucket = Some(ObjectClient::from_bucket(&bucket));
     }
-    let promotion @ Promotion { fork_position, start_position, fork_time } =
-        promote_database((&source.client, third_bucket.as_ref()), witness.mirror_id, args.accept_loss).await.map_err(
-            |error| match error {
-                StorageError::InvalidArgument(_) => anyhow::Error::from(error),
-                error => Incomplete::new(&error.into(), "the promotion may have begun; run the command again").into(),
-            },
-        )?;
+    let deciding_witness = third_bucket.as_ref().unwrap_or(&source.client);
+    let primary = PrimaryBucket::new(args.old_primary, source, &witness);
+    let old_primary = args.accept_loss.then(|| primary.to_old_primary());
+    let result = promote_database((&source.client, third_bucket.as_ref()), witness.mirror_id, old_primary).await;
+    let promotion @ Promotion { fork_position, start_position, fork_time } = match result {
+        Ok(promotion) => promotion,
+        Err(error) if !may_have_begun(&error, primary.has_failed_check(), deciding_witness).await => {
+            return Err(error.into());
+        }
+        Err(error) => {
+            return Err(Incomplete::new(&error.into(), "the promotion may have begun; run the command again").into());
+        }
+    };
     let database_id = witness.mirror_id.to_string();
     let result = json!({
         "database_id": database_id, "fork_position": fork_position, "fork_time_ms": fork_time, "start_position": start_position,
@@ -79,6 +89,16 @@ pub async fn run_promote(args: PromoteArgs, source: &Source, printer: &mut Print
         format!("{url} is promoted. It has the writes up to position {fork_position}{time}, {outcome}\ndatabase: {database_id}")
     })?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// The first write of a promotion raises `deciding_witness`. After an error of the store, that PUT may still land.
+async fn may_have_begun(error: &StorageError, has_failed_check: bool, deciding_witness: &ObjectClient) -> bool {
+    if !matches!(error, StorageError::InvalidArgument(_)) && !has_failed_check {
+        return true;
+    }
+    read_witness(deciding_witness)
+        .await
+        .map_or(true, |found| found.is_some_and(|(witness, _)| witness.status == WitnessStatus::Promoted))
 }
 
 pub async fn list_lost_writes(
@@ -101,7 +121,24 @@ pub async fn list_lost_writes(
     let fork_position =
         read_promotion(&mirror, primary_id).await.with_context(|| format!("cannot use {url}"))?.fork_position;
     source.bucket.select_checksum().await.context("cannot write to --bucket")?;
-    let (_, last_position) = seal_database(client, &DatabaseSeal { successor: Some(url) }).await?;
+    let result = seal_and_print_writes(source, DatabaseSeal { successor: Some(url) }, fork_position, printer).await;
+    result.map_err(|error| match error.is::<StorageError>() {
+        true => {
+            Incomplete::new(&error, "the database may be sealed, and the list is incomplete; run the command again")
+                .into()
+        }
+        false => error,
+    })
+}
+
+async fn seal_and_print_writes(
+    source: &Source,
+    seal: DatabaseSeal,
+    fork_position: slotdb::Position,
+    printer: &mut Printer,
+) -> anyhow::Result<ExitCode> {
+    let client = &source.client;
+    let (_, last_position) = seal_database(client, &seal).await?;
     let mut entry_count = 0;
     let print_entry = |entry: LogEntry<'_>| {
         if entry.entry.origin.is_some() {

@@ -20,7 +20,7 @@ pub struct WitnessAccessArgs {
     witness_endpoint: Option<String>,
 }
 
-fn parse_endpoint(text: &str) -> Result<String, slotdb_store::BucketError> {
+pub fn parse_endpoint(text: &str) -> Result<String, slotdb_store::BucketError> {
     slotdb_store::parse_endpoint(text).map(|_| text.to_owned())
 }
 

@@ -207,22 +207,31 @@ async fn start_nodes_without_store(store: &Store) -> ([Server; 2], String) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn linked_nodes_without_the_store_do_not_hold_back_the_successor_of_a_cut_over() {
-    let store = Store::start();
-    let (_old_nodes, address) = start_nodes_without_store(&store).await;
-    store.run_command(OLD, &["restore", "--to", NEW, "--seal-source"]).expect_exit_code(0);
-    let successor = store.start_node(NEW, &address, &[]);
-    // A notice arrives in this time.
-    tokio::time::sleep(Duration::from_secs(5)).await;
-    assert_ne!(send_get(&successor, "/v1/tables", None).await.0, 421, "the successor refuses clients");
+    let procedures: [&[&[&str]]; 2] =
+        [&[&["restore", "--to", NEW, "--seal-source"]], &[&["restore", "--to", NEW], &["seal", "--successor", NEW]]];
+    for commands in procedures {
+        let store = Store::start();
+        let (_old_nodes, address) = start_nodes_without_store(&store).await;
+        for arguments in commands {
+            store.run_command(OLD, arguments).expect_exit_code(0);
+        }
+        let successor = store.start_node(NEW, &address, &[]);
+        // A notice arrives in this time.
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert_ne!(
+            send_get(&successor, "/v1/tables", None).await.0,
+            421,
+            "the successor of {commands:?} refuses clients"
+        );
+    }
 }
 
-/// No node can read a later seal. To all of them, this is an outage in which a node starts on a test restore.
+/// To all nodes, this is an outage in which a node starts on a test restore.
 #[tokio::test(flavor = "multi_thread")]
 async fn linked_nodes_without_the_store_hold_back_any_other_copy_until_a_named_remedy() {
     let store = Store::start();
     let (old_nodes, address) = start_nodes_without_store(&store).await;
     store.run_command(OLD, &["restore", "--to", NEW]).expect_exit_code(0);
-    store.run_command(OLD, &["seal", "--successor", NEW]).expect_exit_code(0);
     let node = store.start_node(NEW, &address, &[]);
     wait_until("the node refuses clients", async || send_get(&node, "/v1/tables", None).await.0 == 421).await;
     node.run_client(&["create-table", "seats"]).expect_error("stop that cluster, or pass --database-id");

@@ -1,4 +1,6 @@
 //! A mirror on real processes. Each region has its own emulator, which refuses the other region's credentials.
+mod commands;
+
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -81,8 +83,9 @@ impl Regions {
         self.west.emulator.add_fault(Fault::new(FaultKind::Refuse).with_client(REMOTE_CLIENT)).unwrap();
     }
 
+    /// Leaves it to the witness to stop a primary that runs.
     fn run_promote(&self) -> Output {
-        self.west.run_command(MIRROR, &["promote", "--accept-loss", "--json"])
+        self.west.run_command(MIRROR, &["promote", "--accept-loss", "--primary-stopped", "--json"])
     }
 
     fn remove_mirror(&self, node: &Server, arguments: &[&str]) -> Output {
@@ -161,7 +164,8 @@ fn promotion_keeps_the_mirrored_writes_and_lists_the_others() {
     add_mirror(&regions.west, &regions.east, &mirror, [MIRROR, RETURNED]).expect_exit_code(0);
     let result = regions.wait_until_mirrored(&mirror, &lost_position, 60);
     assert!(matches!(&result, Err(Error::InvalidInput(cause)) if cause.0.contains("is lost")), "{result:?}");
-    regions.east.run_command(RETURNED, &["promote", "--accept-loss"]).expect_exit_code(0);
+    let arguments = ["promote", "--accept-loss", "--primary-endpoint", &regions.west.emulator.get_endpoint()];
+    regions.east.run_command(RETURNED, &arguments).expect_exit_code(0);
     assert_eq!(scan_values(&start_node(&regions.east, &regions.west, RETURNED), &["seats"]), json!([10, 20, 31]));
     regions.east.run_command(RETURNED, &["verify"]).expect_exit_code(0);
     regions.west.run_command(MIRROR, &["verify"]).expect_exit_code(0);

@@ -33,7 +33,7 @@ pub(crate) struct MirrorHealth {
 
 #[derive(Default)]
 pub(crate) struct ModeController {
-    /// As in the witness.
+    /// As in the witness, where any leader may have raised it.
     revoked_revision: u64,
     /// The latest revision, and the node's position when it first found that.
     observed: Option<(u64, Position)>,

@@ -1,5 +1,6 @@
 //! What a node of a primary knows of its mirror. Every node reads the witness, and the leader runs the copy.
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use slotdb_format::ids::{DatabaseId, Position};
 use slotdb_format::log::SealedBatch;
@@ -80,6 +81,10 @@ impl MirrorLink {
     }
 
     pub fn record_witness(&mut self, location: WitnessLocation, sent_at: Instant, reading: WitnessReading) {
+        // The revocation of a deposed leader may land at any time.
+        if let WitnessReading::Found { revoked_revision, .. } = reading {
+            self.mode_controller.record_revocation(revoked_revision);
+        }
         if self.witnesses[location as usize].as_ref().is_none_or(|(previous_at, _)| *previous_at < sent_at) {
             let previous_error = self.find_witness_error();
             self.witnesses[location as usize] = Some((sent_at, reading));
@@ -105,25 +110,28 @@ impl MirrorLink {
     /// Whether this node's latest read of the mirror's bucket has failed, or the next is overdue.
     pub fn is_unreachable(&self, now: Instant) -> bool {
         self.witnesses[WitnessLocation::Mirror as usize].as_ref().is_none_or(|(sent_at, reading)| {
-            matches!(reading, WitnessReading::Unavailable(_)) || now - *sent_at >= RENEWAL_INTERVAL * 3 / 2
+            !matches!(reading, WitnessReading::Found { .. }) || now - *sent_at >= RENEWAL_INTERVAL * 3 / 2
         })
     }
 
     /// Whether the prefix holds nothing that a promotion could use.
     fn is_mirror_gone(&self) -> bool {
-        let detached = WitnessReading::Found(WitnessStatus::Detached);
         matches!(self.witnesses[WitnessLocation::Mirror as usize], Some((_, WitnessReading::Foreign(_))))
-            || self.witnesses.iter().flatten().any(|(_, reading)| *reading == detached)
+            || self
+                .witnesses
+                .iter()
+                .flatten()
+                .any(|(_, reading)| matches!(reading, WitnessReading::Found { status: WitnessStatus::Detached, .. }))
     }
 
     fn find_witness_error(&self) -> Option<String> {
         self.witnesses.iter().zip(["the mirror", "the witness of the third bucket"]).find_map(|(witness, subject)| {
             let cause = match &witness.as_ref()?.1 {
                 WitnessReading::Foreign(cause) | WitnessReading::Unavailable(cause) => cause,
-                WitnessReading::Found(WitnessStatus::Detached) => {
+                WitnessReading::Found { status: WitnessStatus::Detached, .. } => {
                     "the mirror's removal has begun, and `slotdb mirror remove` completes it"
                 }
-                WitnessReading::Found(_) => return None,
+                WitnessReading::Found { .. } => return None,
             };
             Some(format!("cannot use {subject}: {cause}"))
         })
@@ -220,6 +228,7 @@ impl MirrorLink {
     }
 
     /// `log_time` is the present one. Once the first missing batch has left memory, its predecessor's time stands for it.
+    /// Until a leader has reached the mirror, it is only a lower bound.
     pub fn get_lag_ms(&self, replica: &Replica, log_time: Timestamp) -> u64 {
         let missing_time = match self.progress.cursor.map(|cursor| cursor.head) {
             Some(head) if head.position >= replica.state.get_position() => return 0,
@@ -227,6 +236,29 @@ impl MirrorLink {
             None => self.start_time,
         };
         log_time.0.saturating_sub(missing_time.0)
+    }
+
+    /// Fails with the cause unless the mirror is known to be within its maximum lag.
+    pub fn check_max_lag(
+        &self,
+        (now, log_time): (Instant, Timestamp),
+        is_leader: bool,
+        replica: &Replica,
+    ) -> Result<(), String> {
+        let Some(max_lag_ms) = self.setting.max_lag_ms else { return Ok(()) };
+        let (lag_ms, max_lag) = (self.get_lag_ms(replica, log_time), Duration::from_millis(max_lag_ms));
+        // Without a leader, the node's state may lack commits, and nothing logs its direct inserts.
+        let has_leader = is_leader || self.reported_at.is_some_and(|reported_at| now - reported_at <= max_lag);
+        match self.progress.cursor {
+            Some(_) if has_leader && lag_ms <= max_lag_ms => Ok(()),
+            _ if !is_leader && !self.has_recent_report(now) => {
+                Err(format!("no leader has told it that its mirror is within the maximum lag of {max_lag_ms} ms"))
+            }
+            Some(_) => Err(format!("its mirror is {lag_ms} ms behind, and the maximum lag is {max_lag_ms} ms")),
+            None => Err(format!(
+                "the leader has not reached its mirror, which may be further behind than the maximum lag of {max_lag_ms} ms"
+            )),
+        }
     }
 
     pub fn get_status(&self, lag_ms: u64, is_awaiting_witness: bool) -> PrimaryStatus {

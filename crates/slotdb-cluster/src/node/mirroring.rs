@@ -4,7 +4,7 @@
 //! its mirror is promoted.
 use slotdb_format::ids::{ConnectionId, DatabaseId};
 use slotdb_format::log::{DatabaseSeal, EpochMode};
-use slotdb_format::model::{Consistency, MirrorMode, MirrorStatus, Operation, Query, ReadRequest};
+use slotdb_format::model::{MirrorMode, MirrorStatus, Operation, Query, ReadRequest, Recency};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::stored::witness::{WitnessReading, WitnessStatus};
@@ -21,8 +21,8 @@ use crate::mirror::waiters::{Waiter, Waiters};
 use crate::wire::PeerMessage;
 use crate::{Input, MirrorInput, MirrorOutput, Node, Output};
 
-const AWAITING_WITNESS: &str = "it has not read its mirror's witness since its start or an outage, so the mirror may have been \
-    promoted; if the mirror is lost, run `slotdb mirror remove --force`";
+const AWAITING_WITNESS: &str = "it has not read its mirror's witness since its start or an outage, or within its lease, so the \
+    mirror may have been promoted; if the mirror is lost, run `slotdb mirror remove --force`";
 const SERVING_MIRROR: &str = "it serves a mirror, which accepts no write and only `stale` reads until `slotdb promote`";
 
 #[derive(Default)]
@@ -105,7 +105,9 @@ impl Node {
         self.replica.mirror.current_at = link.progress.current_at;
         self.replica.mirror.pinned_position =
             Some(link.get_mirrored_position()).filter(|_| !is_planted(PlantedBug::HistoryExpiresBeforeMirror));
-        current_at.into_iter().for_each(|current_at| mirroring.clearance.record_proof(current_at));
+        current_at
+            .into_iter()
+            .for_each(|current_at| mirroring.clearance.record_proof(current_at, setting.has_witness_lease()));
         let was_awaiting = std::mem::replace(&mut mirroring.is_awaiting_witness, !mirroring.clearance.is_cleared(now));
         if mirroring.is_awaiting_witness && !was_awaiting {
             tracing::info!("not ready until the mirror's witness has been read");
@@ -194,11 +196,11 @@ impl Node {
                 {
                     link.record_witness(*location, *sent_at, reading.clone());
                     match reading {
-                        WitnessReading::Found(WitnessStatus::Promoted) => {
+                        WitnessReading::Found { status: WitnessStatus::Promoted, .. } => {
                             let seal = DatabaseSeal { successor: Some(link.setting.url.clone()) };
                             self.handle_promotion(seal)
                         }
-                        WitnessReading::Found(_) => mirroring.clearance.record_clearance(*sent_at),
+                        WitnessReading::Found { .. } => mirroring.clearance.record_clearance(*sent_at),
                         WitnessReading::Foreign(_) | WitnessReading::Unavailable(_) => {}
                     }
                 }
@@ -219,7 +221,7 @@ impl Node {
                 {
                     link.record_progress(*progress.clone());
                     link.reported_at = Some(instant);
-                    cleared_at.iter().for_each(|cleared_at| mirroring.clearance.record_clearance(*cleared_at));
+                    cleared_at.iter().for_each(|cleared_at| mirroring.clearance.extend_clearance(*cleared_at));
                 }
             }
             &Input::Client { connection_id, request: ClientRequest::Read { request_id, ref request } }
@@ -252,17 +254,9 @@ impl Node {
             Input::Client { .. } | Input::Submit { .. } if is_mirror => SERVING_MIRROR.to_owned(),
             Input::Client { .. } | Input::Submit { .. } => {
                 let link = self.mirroring.link.as_ref()?;
-                let (max_lag_ms, lag_ms) =
-                    (link.setting.max_lag_ms?, link.get_lag_ms(&self.replica, self.clock.get_time(now)));
-                if lag_ms <= max_lag_ms || is_mirror_change(input) {
-                    return None;
-                }
-                match matches!(self.role, Role::Leader(_)) || link.has_recent_report(now) {
-                    true => format!("its mirror is {lag_ms} ms behind, and the maximum lag is {max_lag_ms} ms"),
-                    false => {
-                        format!("no leader has told it that its mirror is within the maximum lag of {max_lag_ms} ms")
-                    }
-                }
+                let is_leader = matches!(self.role, Role::Leader(_));
+                let cause = link.check_max_lag((now, self.clock.get_time(now)), is_leader, &self.replica).err()?;
+                (!is_mirror_change(input)).then_some(cause)?
             }
             _ => return None,
         };
@@ -311,8 +305,10 @@ fn find_verdict_connection(output: &Output) -> Option<ConnectionId> {
 /// Whether `request` promises a recent state of the primary.
 fn needs_primary(request: &ReadRequest) -> bool {
     let is_of_bucket = matches!(request.query, Query::Retention | Query::KeyErasure { .. });
-    let is_of_past =
-        matches!(request.consistency, Consistency::Stale | Consistency::AtPosition(_) | Consistency::AtTime(_));
+    let is_of_past = match request.consistency.get_rules().recency {
+        Recency::Unpurged => true,
+        Recency::Barrier | Recency::Bounded => false,
+    };
     let is_of_watch = request.query.get_watch_position().is_some() || request.query == Query::WatchProgress;
     matches!(request.query, Query::IsDecided { .. }) || !(is_of_bucket || is_of_past || is_of_watch)
 }

@@ -28,6 +28,8 @@ pub(super) struct Synchronous {
     awaited_at: Option<Instant>,
     /// The mirror has lacked a position, or a proof, for [`MAX_PROOF_GAP`].
     is_stalled: bool,
+    /// When that lack began.
+    waiting_since: Instant,
 }
 
 impl Synchronous {
@@ -63,7 +65,7 @@ impl Node {
             return;
         };
         let (view, mut replaced) = (self.create_read_view(), Vec::new());
-        let Synchronous { gate, awaited_at, is_stalled } = &mut self.mirroring.synchronous;
+        let Synchronous { gate, awaited_at, is_stalled, waiting_since } = &mut self.mirroring.synchronous;
         gate.hold_view(now, self.replica.state.get_position(), view);
         gate.release_views(released_position, &mut replaced);
         // Only a view from before a checkpoint has a layer that the state lacks.
@@ -72,8 +74,8 @@ impl Node {
             self.effects.push(Output::Release(Box::new(replaced)));
         }
         let proved_at = self.replica.mirror.current_at.unwrap_or_default().max(*awaited_at.get_or_insert(now));
-        let waiting_since = proved_at.min(gate.get_waiting_time().unwrap_or(now));
-        let was_stalled = std::mem::replace(is_stalled, now - waiting_since >= MAX_PROOF_GAP);
+        *waiting_since = proved_at.min(gate.get_waiting_time().unwrap_or(now));
+        let was_stalled = std::mem::replace(is_stalled, now - *waiting_since >= MAX_PROOF_GAP);
         if *is_stalled {
             gate.discard_views();
         }
@@ -100,8 +102,13 @@ impl Node {
             position: head.position,
             mirrored_position: link.get_mirrored_position(),
         };
+        // After a pause of its own, a leader blames the mirror only once it knows that it has not been deposed.
+        let current_at = leader.get_writer().and_then(|writer| writer.get_current_at());
+        let has_led_during_stall = current_at >= Some(self.mirroring.synchronous.waiting_since + RENEWAL_INTERVAL);
         match link.mode_controller.select_action(now, &link.setting, &health) {
-            Some(ModeAction::Revoke) => self.effects.push(Output::Mirror(MirrorOutput::Revoke(link.setting.clone()))),
+            Some(ModeAction::Revoke) if has_led_during_stall => {
+                self.effects.push(Output::Mirror(MirrorOutput::Revoke(link.setting.clone())))
+            }
             Some(ModeAction::Log(mode))
                 if leader.change_mirror(MirrorSetting { mode, ..link.setting.to_next_revision() }) =>
             {

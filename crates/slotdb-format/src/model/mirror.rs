@@ -3,6 +3,7 @@ use serde::{Deserialize, Serialize};
 
 use super::InvalidInput;
 use crate::ids::{DatabaseId, Position};
+use crate::stored::witness::WitnessLocation;
 use crate::time::Timestamp;
 
 /// A seal names the URL, and must fit in a handshake message.
@@ -107,6 +108,17 @@ impl MirrorSetting {
     /// Whether the primary's answers wait for the mirror.
     pub fn is_awaited(&self) -> bool {
         self.mode != MirrorMode::Async
+    }
+
+    /// The witness that a promotion, a removal and a revocation change first.
+    pub fn get_deciding_witness(&self) -> WitnessLocation {
+        if self.witness_url.is_some() { WitnessLocation::ThirdBucket } else { WitnessLocation::Mirror }
+    }
+
+    /// Whether the primary's nodes answer only within [`crate::stored::witness::WITNESS_LEASE`] of a read of a witness.
+    /// `mirror add` logs revision 1 once the leader has reached the mirror, so nodes that lack access to it keep serving.
+    pub fn has_witness_lease(&self) -> bool {
+        self.witness_url.is_some() && self.revision > 0
     }
 
     pub fn validate(&self) -> Result<(), InvalidInput> {

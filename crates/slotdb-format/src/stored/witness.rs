@@ -3,12 +3,18 @@
 //!
 //! Invariants:
 //! - Its status changes only from `Attached`, by `If-Match`.
-//! - The witness of a third bucket changes first. The mirror's follows it only to `Promoted`.
+//! - The witness of a third bucket changes first. The mirror's follows it to `Promoted`, and a forced removal may detach
+//!   it alone.
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, ObjectKind, SEGMENTS_VERSION, decode_object, encode_object_of_version};
 use crate::ids::{DatabaseId, Position};
+
+/// With a third bucket, a node of the primary answers for this long after it has sent a read that found no promotion.
+pub const WITNESS_LEASE: Duration = super::lease::RENEWAL_INTERVAL.saturating_mul(5);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
@@ -42,7 +48,10 @@ pub enum WitnessStatus {
 /// What a node of a primary finds at the URL of a witness.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum WitnessReading {
-    Found(WitnessStatus),
+    Found {
+        status: WitnessStatus,
+        revoked_revision: u64,
+    },
     /// The prefix has no witness of this primary and this mirror. The text is the cause.
     Foreign(String),
     Unavailable(String),

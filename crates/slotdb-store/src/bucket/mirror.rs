@@ -8,6 +8,7 @@ use super::{Bucket, BucketError, BucketOptions, Credentials, parse_bucket_url};
 /// Each precedes the name of a provider's variable, as in `SLOTDB_MIRROR_AWS_ACCESS_KEY_ID`.
 pub(super) const MIRROR_VARIABLE_PREFIX: &str = "SLOTDB_MIRROR_";
 pub(super) const WITNESS_VARIABLE_PREFIX: &str = "SLOTDB_WITNESS_";
+const PRIMARY_VARIABLE_PREFIX: &str = "SLOTDB_PRIMARY_";
 const PROVIDER_PREFIXES: [&str; 3] = ["AWS_", "GOOGLE_", "AZURE_"];
 const REGION_VARIABLE: &str = "AWS_REGION";
 /// A key of AWS KMS exists in one region, and S3 accepts only a key of the bucket's region.
@@ -46,6 +47,11 @@ impl Bucket {
     /// Opens the witness at `url` for a process whose own bucket has the options `own`. Sends no request.
     pub fn open_witness(own: &BucketOptions, url: &str, access: &MirrorAccess) -> Result<Self, BucketError> {
         Self::open_remote(own, url, (WITNESS_VARIABLE_PREFIX, &access.witness_endpoint, &access.witness_credentials))
+    }
+
+    /// Opens the primary at `url` for a promoter, whose mirror has the options `own`. Sends no request.
+    pub fn open_primary(own: &BucketOptions, url: &str, endpoint: &Option<String>) -> Result<Self, BucketError> {
+        Self::open_remote(own, url, (PRIMARY_VARIABLE_PREFIX, endpoint, &None))
     }
 
     fn open_remote(primary: &BucketOptions, url: &str, access: RemoteAccess<'_>) -> Result<Self, BucketError> {

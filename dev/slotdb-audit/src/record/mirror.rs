@@ -351,7 +351,8 @@ impl Mirror {
         if self.is_synchronous() {
             return Ok(());
         }
-        let output = cluster.run_subcommand("promote", MIRROR_PREFIX, &["--accept-loss"]).await?;
+        // A seal would hide whether the witness stops the old primary.
+        let output = cluster.run_subcommand("promote", MIRROR_PREFIX, &["--accept-loss", "--primary-stopped"]).await?;
         let Fork { fork_position, start_position } = serde_json::from_slice(&output)?;
         let client = Client::connect(recorder, self.get_addresses(), HEALTHY_TIMEOUT)?;
         for table in TABLES.into_iter().chain([RECEIPTS]) {

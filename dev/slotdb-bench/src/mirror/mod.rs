@@ -129,9 +129,13 @@ impl<'a> Mirror<'a> {
         self.run_json_command(&[arguments, &["--bucket", bucket_url, "--endpoint", &endpoint]].concat()).await
     }
 
-    async fn promote_mirror(&self) -> anyhow::Result<Fork> {
-        let arguments: &[&str] =
-            if self.mode != MirrorMode::Async { &["promote"] } else { &["promote", "--accept-loss"] };
+    async fn promote_mirror(&self, is_region_lost: bool) -> anyhow::Result<Fork> {
+        let arguments: &[&str] = match self.mode {
+            // The emulator still has the bucket of a lost region, which the command would seal.
+            MirrorMode::Async if is_region_lost => &["promote", "--accept-loss", "--primary-stopped"],
+            MirrorMode::Async => &["promote", "--accept-loss"],
+            _ => &["promote"],
+        };
         self.run_command(&get_mirror_url(), arguments).await?.pop().context("promote has no output")
     }
 
@@ -211,7 +215,7 @@ impl<'a> Mirror<'a> {
                     async || Ok((database.get_mirror_status().await? == MirrorStatus::Absent).then_some(()));
                 wait_until("the mirror's nodes have promoted it", is_promoted).await.map(|()| None)?
             }
-            _ => Some(self.promote_mirror().await?),
+            _ => Some(self.promote_mirror(fault == FaultName::RegionLoss).await?),
         };
         let command_duration = clock.now() - started_at;
         database
@@ -220,7 +224,7 @@ impl<'a> Mirror<'a> {
             .context("the promoted database accepts no write")?;
         let resume_duration = clock.now() - started_at;
         // After a promotion, the command only prints the fork.
-        let fork = if let Some(fork) = fork { fork } else { self.promote_mirror().await? };
+        let fork = if let Some(fork) = fork { fork } else { self.promote_mirror(false).await? };
         if fault == FaultName::RegionLoss {
             try_join_all(cluster.nodes.iter().map(Node::start)).await?;
         }
@@ -242,7 +246,7 @@ impl<'a> Mirror<'a> {
     ) -> anyhow::Result<PromotedState> {
         let fork = match &result.promotion {
             Some(promotion) => promotion.fork,
-            None => self.promote_mirror().await?,
+            None => self.promote_mirror(false).await?,
         };
         let lost_writes = self.run_command(BUCKET_URL, &["lost-writes"]).await?;
         PromotedState::read(&self.connect_to_mirror().await?, table_prefix, fork, lost_writes).await

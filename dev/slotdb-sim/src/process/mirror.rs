@@ -127,8 +127,9 @@ fn create_command(
             OperatorCommand::Promote => {
                 let draw_integer = |range| random.borrow_mut().draw_integer(range);
                 let (mirror, third_bucket) = (&mirror, third_bucket.as_ref());
+                let old_primary = accepts_loss.then_some(&slotdb_mirror::StoppedPrimary as _);
                 let promoter =
-                    Promoter { mirror, third_bucket, mirror_id: MIRROR_ID, accepts_loss, create_engine, draw_integer };
+                    Promoter { mirror, third_bucket, mirror_id: MIRROR_ID, old_primary, create_engine, draw_integer };
                 promoter.promote_mirror().await.map(drop)
             }
             OperatorCommand::Detach => detach_mirror(third_bucket.as_ref().unwrap_or(&mirror), MIRROR_ID).await,
