@@ -7,9 +7,11 @@ mod engine;
 mod error;
 mod functions;
 mod json;
+mod limits;
 mod query;
 mod server;
 mod table;
+mod table_format;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -17,9 +19,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-/// Address space only. The libraries recurse over a syntax tree, whose depth only the statement's length bounds.
-const THREAD_STACK_BYTES: usize = 256 << 20;
+static ALLOCATOR: limits::CountingAllocator = limits::CountingAllocator;
 
 /// Read-only SQL over a slotdb database.
 #[derive(Parser)]
@@ -44,9 +44,9 @@ fn main() -> ExitCode {
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().thread_stack_size(THREAD_STACK_BYTES).enable_all().build()?;
-    let task = runtime.spawn(async {
+    let runtime = limits::create_runtime_builder().enable_all().build()?;
+    let _guard = runtime.enter();
+    let task = limits::spawn_thread(async {
         match command {
             Command::Query(args) => query::run_query(args).await,
             Command::Serve(args) => server::run_server(args).await,

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs::Permissions;
+use std::future::pending;
 use std::io::{BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -11,7 +12,6 @@ use anyhow::{Context, anyhow, bail};
 use clap::ValueEnum;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::DataType;
-use datafusion::arrow::util::pretty::pretty_format_batches_with_schema;
 use datafusion::arrow::{csv, json};
 use datafusion::parquet::arrow::ArrowWriter;
 use datafusion::parquet::basic::Compression;
@@ -21,10 +21,11 @@ use slotdb_flags::{ConnectArgs, SnapshotArgs};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::engine::{Engine, EngineArgs, QueryOutput, parse_statements};
+use crate::error::ErrorKind;
+use crate::limits::run_until;
 use crate::table::{Nodes, Snapshot};
+use crate::table_format::TableWriter;
 
-/// A longer result is printed as several tables, because the widths of columns depend on all of their rows.
-const MAX_TABLE_ROWS: usize = 10_000;
 const MAX_PARQUET_SCALE: i8 = 20;
 const MAX_ROW_GROUP_BYTES: usize = 64 << 20;
 
@@ -68,20 +69,21 @@ pub async fn run_query(args: QueryArgs) -> anyhow::Result<()> {
         }
         text => text.to_owned(),
     };
-    let statements = parse_statements(&text)?;
-    let [statement] = &statements[..] else { bail!("expected one statement, but found {}", statements.len()) };
-    let nodes = Nodes::connect(&args.connection.nodes, args.connection.load_options()?).await?;
-    let snapshot = Snapshot::open(Arc::new(nodes), args.snapshot.get_consistency()).await?;
-    let output = Engine::new(&args.engine)?
-        .plan_query(statement, snapshot, chrono::Utc::now().naive_utc())
-        .await?
-        .execute(&[])
-        .await?;
+    let engine = Engine::new(&args.engine)?;
+    let plan_statement = async {
+        let statements = parse_statements(&text)?;
+        let [statement] = &statements[..] else { bail!("expected one statement, but found {}", statements.len()) };
+        let nodes = Nodes::connect(&args.connection.nodes, args.connection.load_options()?).await?;
+        let snapshot = Snapshot::open(Arc::new(nodes), args.snapshot.get_consistency()).await?;
+        Ok(engine.plan_query(statement, snapshot, chrono::Utc::now().naive_utc()).await?.execute(&[]).await?)
+    };
+    // Only the memory limit stops these. A signal ends the process.
+    let output = run_until(pending(), plan_statement).await?;
     match &args.output {
         Some(path) => {
             write_file(output, format, path).await.with_context(|| format!("cannot write {}", path.display()))
         }
-        None => write_output(output, format, std::io::stdout()).await,
+        None => run_until(pending(), write_output(output, format, std::io::stdout())).await,
     }
 }
 
@@ -93,11 +95,13 @@ async fn write_file(output: QueryOutput, format: Format, path: &Path) -> anyhow:
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let directory = path.parent().unwrap_or(Path::new("."));
     let file = tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(directory)?;
-    tokio::select! {
-        result = write_output(output, format, file.as_file()) => result?,
-        _ = interrupt.recv() => bail!("the query was interrupted"),
-        _ = terminate.recv() => bail!("the query was terminated"),
-    }
+    let stop = async move {
+        ErrorKind::Cancelled.with_message(tokio::select! {
+            _ = interrupt.recv() => "the query was interrupted",
+            _ = terminate.recv() => "the query was terminated",
+        })
+    };
+    run_until(stop, write_output(output, format, file.as_file())).await?;
     file.as_file().sync_all()?;
     file.persist(path)?;
     Ok(())
@@ -123,16 +127,11 @@ async fn write_output(output: QueryOutput, format: Format, sink: impl Write + Se
     let mut sink = BufWriter::new(sink);
     match format {
         Format::Table => {
-            let (mut unprinted, mut row_count) = (Vec::new(), 0);
+            let mut writer = TableWriter::new(&mut sink, schema);
             while let Some(batch) = batches.try_next().await? {
-                if row_count >= MAX_TABLE_ROWS && batch.num_rows() > 0 {
-                    writeln!(sink, "{}", pretty_format_batches_with_schema(schema.clone(), &unprinted)?)?;
-                    (unprinted, row_count) = (Vec::new(), 0);
-                }
-                row_count += batch.num_rows();
-                unprinted.push(batch);
+                writer.write_batch(&batch)?;
             }
-            writeln!(sink, "{}", pretty_format_batches_with_schema(schema, &unprinted)?)?;
+            writer.print_table()?;
         }
         Format::Csv => {
             let mut writer = csv::Writer::new(&mut sink);

@@ -116,7 +116,7 @@ def test_sqlalchemy_connects_and_lists_tables(connection_string, connection):
 
 
 def test_a_savepoint_can_be_released_but_not_rolled_back_to(connection):
-    with pytest.raises(psycopg.ProgrammingError, match="transaction block"):
+    with pytest.raises(errors.NoActiveSqlTransaction, match="transaction block"):
         connection.execute("SAVEPOINT first")
     connection.execute("BEGIN; SAVEPOINT first; SAVEPOINT second; RELEASE FIRST")
     with pytest.raises(psycopg.ProgrammingError, match="no savepoint second"):

@@ -1,4 +1,4 @@
-//! An operator between the others, with four jobs.
+//! An operator between the others, with five jobs.
 //!
 //! - It hides which columns are constant or equal. DataFusion would keep that knowledge across an outer join or a
 //!   rollup, which add NULLs, and omit sort keys by it.
@@ -7,6 +7,7 @@
 //! - It counts the text of a batch against the memory limit. Text is stored as views, so a constant or a joined row is
 //!   stored once, but a sort, a group or a file writer copies it for each row, and counts that only afterwards.
 //! - It counts the whole input of a window, whose operator counts nothing and may buffer all of it.
+//! - It calls [`check_limits`] for each batch, and whenever the planner rebuilds it.
 
 use std::fmt;
 use std::sync::Arc;
@@ -25,6 +26,8 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PhysicalExpr, PlanProperties};
 use futures::StreamExt;
+
+use crate::limits::check_limits;
 
 /// Must run before the rules that use the properties of a plan.
 #[derive(Debug)]
@@ -45,6 +48,7 @@ impl PhysicalOptimizerRule for InsertBoundaries {
 }
 
 fn insert_boundaries(node: Arc<dyn ExecutionPlan>, keeps_order: bool) -> Result<Arc<dyn ExecutionPlan>> {
+    check_limits()?;
     let is_sort = node.name().starts_with("Sort");
     let passes_order = ["ProjectionExec", "FilterExec", "ScalarSubqueryExec"].contains(&node.name());
     let keeps_input_order = node.name().ends_with("LimitExec") || keeps_order && passes_order;
@@ -155,6 +159,7 @@ impl ExecutionPlan for BoundaryExec {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
+        check_limits()?;
         let input = children.remove(0);
         Ok(match self.window_function_count {
             Some(_) => Arc::new(Self { properties: input.properties().clone(), input, ..*self }),
@@ -163,9 +168,14 @@ impl ExecutionPlan for BoundaryExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        check_limits()?;
+        let batches = self.input.execute(partition, context.clone())?.map(|batch| {
+            check_limits()?;
+            batch
+        });
         if let Some(function_count) = self.window_function_count {
             let reservation = MemoryConsumer::new("the rows of a window").register(context.memory_pool());
-            let batches = self.input.execute(partition, context)?.map(move |batch| {
+            let batches = batches.map(move |batch| {
                 let batch = batch?;
                 // A window concatenates its batches, and collects each result as a scalar.
                 let result_bytes = batch.num_rows() * function_count * size_of::<ScalarValue>();
@@ -174,12 +184,12 @@ impl ExecutionPlan for BoundaryExec {
             });
             return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)));
         }
-        // A scan has counted its batch, and a filter repeats nothing.
+        // A scan has counted its batch, and a filter passes on a part of one batch.
         if matches!(self.input.name(), "StreamingTableExec" | "CooperativeExec" | "FilterExec") {
-            return self.input.execute(partition, context);
+            return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)));
         }
         let reservation = MemoryConsumer::new("the text of a batch").register(context.memory_pool());
-        let batches = self.input.execute(partition, context)?.map(move |batch| {
+        let batches = batches.map(move |batch| {
             let batch = batch?;
             reservation.try_resize(batch.columns().iter().map(count_text_bytes).sum())?;
             Ok(batch)

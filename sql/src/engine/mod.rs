@@ -6,6 +6,8 @@
 mod binder;
 mod boundary;
 mod catalog;
+mod checkpoints;
+mod execution;
 mod operators;
 mod optimizer;
 mod output;
@@ -27,20 +29,20 @@ use datafusion::execution::object_store::ObjectStoreUrl;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::{Analyze, Explain, LogicalPlan};
-use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::{SQLOptions, SessionConfig};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, Query};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
+use futures::StreamExt;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
 use output::convert_batch;
 pub use output::convert_schema;
 pub use statement::{MAX_STATEMENT_BYTES, ParsedStatement, parse_statements};
 
-use crate::error::{ErrorKind, Result, SqlError};
+use crate::error::{ErrorKind, Result};
 use crate::functions::SqlType;
+use crate::limits::set_memory_limit;
 use crate::table::{Snapshot, SnapshotSchema, TableOptions};
 
 const CATALOG_NAME: &str = "slotdb";
@@ -50,7 +52,7 @@ const INFORMATION_SCHEMA: &str = "information_schema";
 #[derive(clap::Args)]
 #[command(next_help_heading = "Queries")]
 pub struct EngineArgs {
-    /// Memory for the scans, sorts, joins and aggregations of all running queries. A query that needs more fails.
+    /// Memory for all running queries, including their planning. A query that needs more fails.
     #[arg(long, default_value = "2048", value_name = "MIB")]
     memory_limit_mib: NonZeroU32,
     #[command(flatten)]
@@ -66,8 +68,10 @@ pub struct Engine {
 
 impl Engine {
     pub fn new(args: &EngineArgs) -> Result<Self> {
+        let memory_limit_bytes = (args.memory_limit_mib.get() as usize) << 20;
+        set_memory_limit(memory_limit_bytes);
         let runtime = RuntimeEnvBuilder::new()
-            .with_memory_limit((args.memory_limit_mib.get() as usize) << 20, 1.0)
+            .with_memory_limit(memory_limit_bytes, 1.0)
             .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled))
             .build_arc()?;
         runtime.deregister_object_store(ObjectStoreUrl::local_filesystem().as_ref())?;
@@ -128,7 +132,7 @@ impl Engine {
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
-        Ok(QueryPlan { state, plan, query, tables, start_time })
+        Ok(QueryPlan { state, plan, query, tables, start_time, unsupported_time_zone: None })
     }
 
     fn create_state(&self) -> SessionStateBuilder {
@@ -158,6 +162,7 @@ pub struct QueryPlan {
     query: Option<Box<Query>>,
     tables: Tables,
     start_time: NaiveDateTime,
+    unsupported_time_zone: Option<String>,
 }
 
 pub struct QueryOutput {
@@ -167,13 +172,18 @@ pub struct QueryOutput {
 }
 
 impl QueryPlan {
+    /// If the session's time zone is not UTC, every call whose result could depend on it is refused.
+    pub fn with_unsupported_time_zone(self, unsupported_time_zone: Option<String>) -> Self {
+        Self { unsupported_time_zone, ..self }
+    }
+
     /// The type of each parameter, if its context implies one.
     pub fn list_parameter_types(&self) -> Result<Vec<Option<DataType>>> {
         let Some(query) = &self.query else { return Ok(Vec::new()) };
         let binder = self.create_binder(None);
         // A parameter that the client declares can make the statement valid, so binding its values reports errors.
         if let Err(error) = binder.bind_statement(query)
-            && error.kind == ErrorKind::UndefinedColumn
+            && matches!(error.kind, ErrorKind::UndefinedColumn | ErrorKind::Cancelled | ErrorKind::OutOfMemory)
         {
             return Err(error);
         }
@@ -181,7 +191,7 @@ impl QueryPlan {
     }
 
     fn create_binder<'a>(&'a self, parameters: Option<&'a [ScalarValue]>) -> Binder<'a> {
-        Binder::new(&self.state, &self.tables, parameters, self.start_time)
+        Binder::new(&self.state, &self.tables, parameters, self.start_time, self.unsupported_time_zone.as_deref())
     }
 
     /// A parameter of the type `Utf8` gets its type from its context, as a string literal does.
@@ -207,8 +217,7 @@ impl QueryPlan {
 
     pub async fn execute(self, parameters: &[ScalarValue]) -> Result<QueryOutput> {
         let plan = self.state.create_physical_plan(&self.bind_parameters(parameters)?).await?;
-        let (schema, batches) = (plan.schema(), execute_stream(plan, self.state.task_ctx())?);
-        Ok(QueryOutput { schema, batches: batches.map_err(SqlError::from).boxed() })
+        Ok(QueryOutput { schema: plan.schema(), batches: execution::execute_plan(plan, self.state.task_ctx()) })
     }
 }
 

@@ -13,6 +13,7 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Aggregate, Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Projection, lit};
 
 use crate::error::Result;
+use crate::limits::check_limits;
 
 #[derive(Default)]
 pub struct ColumnNames(Cell<usize>);
@@ -68,6 +69,7 @@ pub fn remove_duplicates(expressions: impl IntoIterator<Item = Expr>) -> Vec<Exp
 }
 
 pub fn create_projection(input: LogicalPlan, outputs: Vec<Expr>) -> Result<LogicalPlan> {
+    check_limits()?;
     Ok(LogicalPlan::Projection(Projection::try_new(outputs, Arc::new(input))?))
 }
 
@@ -87,6 +89,7 @@ pub fn create_aggregate(
 
 /// A join on the conjunction of `terms`, whose keys are not chosen yet.
 pub fn create_join(left: LogicalPlan, right: LogicalPlan, join_type: JoinType, terms: Vec<Expr>) -> Result<Join> {
+    check_limits()?;
     let condition = conjunction(terms).or((join_type != JoinType::Inner).then(|| lit(true)));
     let (constraint, null_equality) = (JoinConstraint::On, NullEquality::NullEqualsNothing);
     Ok(Join::try_new(left.into(), right.into(), Vec::new(), condition, join_type, constraint, null_equality, false)?)

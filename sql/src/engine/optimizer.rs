@@ -14,6 +14,7 @@ use datafusion::physical_optimizer::output_requirements::OutputRequirements;
 use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
 
 use super::boundary::{CountWindowInputs, InsertBoundaries};
+use super::checkpoints::InsertCheckpoints;
 
 /// The binder has given all operands one type, so this only types the bounds of window frames.
 pub fn list_analyzer_rules() -> Vec<Arc<dyn AnalyzerRule + Send + Sync>> {
@@ -37,5 +38,6 @@ pub fn list_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>
         Arc::new(EnsureCooperative::new()),
         Arc::new(CountWindowInputs),
         Arc::new(SanityCheckPlan::new()),
+        Arc::new(InsertCheckpoints),
     ]
 }

@@ -18,6 +18,7 @@ use super::signatures::Function;
 use super::value::Value;
 use super::{fail, refuse};
 use crate::error::Result;
+use crate::limits::check_limits;
 
 /// Nested calls that return `numeric` form one tree, so that each intermediate value keeps its own scale.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -135,6 +136,8 @@ impl ScalarUDFImpl for Kernel {
     }
 
     fn return_type(&self, _types: &[DataType]) -> Result<DataType, DataFusionError> {
+        // Every pass of the planner asks for it.
+        check_limits()?;
         Ok(self.return_type.clone())
     }
 
@@ -165,7 +168,9 @@ pub fn build_array(
     create_reservation: Option<&dyn Fn() -> MemoryReservation>,
     mut produce_row: impl FnMut(usize, Append<'_>) -> Result<()>,
 ) -> Result<ArrayRef> {
-    let mut visit_rows = |append: Append<'_>| (0..row_count).try_for_each(|index| produce_row(index, append));
+    let mut visit_rows = |append: Append<'_>| {
+        (0..row_count).try_for_each(|index| check_limits().and_then(|()| produce_row(index, append)))
+    };
     macro_rules! collect_values {
         ($array:ty, $pattern:pat => $element:expr) => {{
             let mut elements = Vec::with_capacity(row_count);

@@ -9,22 +9,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::SinkExt;
-use pgwire::api::query::ExtendedQueryHandler;
-use pgwire::api::store::PortalStore;
-use pgwire::api::{ClientInfo, ClientPortalStore, PgWireConnectionState};
+use pgwire::api::ClientInfo;
 use pgwire::error::{ErrorInfo, PgWireResult};
 use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
-use pgwire::tokio::server::{negotiate_tls, process_error};
+use pgwire::tokio::server::negotiate_tls;
 use slotdb_net::ServerTls;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::handler::{Handler, Socket};
+use super::interruption::Interruptions;
 use super::login::{Server, log_in, read_message};
+use super::session::Session;
 use crate::engine::MAX_STATEMENT_BYTES;
-use crate::error::ErrorKind;
+use crate::limits::spawn_thread;
 
 /// Longer than the default timeout of the request that checks the token, whose error is more specific.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
@@ -46,13 +47,29 @@ pub async fn serve_connection(
         result = timeout(LOGIN_TIMEOUT, login) => result??,
         _ = eviction => return Ok(()),
     };
-    let result = match result {
-        Ok(Some((session, _permit))) => tokio::select! {
-            result = handle_messages(&mut socket, Handler::new(session), &server) => result,
-            result = wait_until_closed(&duplicate) => return result,
-        },
-        result => result.map(drop),
+    let (session, _permit) = match result {
+        Ok(Some(login)) => login,
+        result => return report_fatal_error(&mut socket, result.map(drop)).await,
     };
+    let closure = CancellationToken::new();
+    let mut thread = spawn_thread({
+        let (server, closure) = (server.clone(), closure.clone());
+        async move {
+            let serve = async {
+                let result = handle_messages(&mut socket, session, &server, closure.clone()).await;
+                report_fatal_error(&mut socket, result).await
+            };
+            closure.run_until_cancelled(serve).await.unwrap_or(Ok(()))
+        }
+    });
+    tokio::select! {
+        result = &mut thread => return result?,
+        _ = wait_until_closed(&duplicate) => closure.cancel(),
+    }
+    thread.await?
+}
+
+async fn report_fatal_error(socket: &mut Socket, result: PgWireResult<()>) -> io::Result<()> {
     if let Err(error) = result {
         let mut error = ErrorInfo::from(error);
         error.severity = "FATAL".to_owned();
@@ -70,34 +87,37 @@ async fn wait_until_closed(stream: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
-async fn handle_messages(socket: &mut Socket, handler: Handler, server: &Server) -> PgWireResult<()> {
+async fn handle_messages(
+    socket: &mut Socket,
+    session: Session,
+    server: &Server,
+    closure: CancellationToken,
+) -> PgWireResult<()> {
     let (process_id, secret_key) = socket.pid_and_secret_key();
     let (cancellation, _registration) = server.cancellations.register(process_id, secret_key);
+    let handler = Handler::new(session, Interruptions::new(cancellation, closure).await);
+    let (mut is_idle, mut is_awaiting_sync) = (true, false);
     while let Some(message) = read_message(socket, MAX_MESSAGE_BYTES).await? {
-        match (&message, socket.state()) {
-            (PgWireFrontendMessage::Terminate(_), _) => break,
-            (PgWireFrontendMessage::Sync(_), _) => socket.set_state(PgWireConnectionState::ReadyForQuery),
-            (_, PgWireConnectionState::AwaitingSync) => continue,
-            _ => {}
+        if is_idle {
+            handler.interruptions.discard_cancel_request().await;
         }
-        // `Sync` is not interrupted: after an error in it, the client would wait for a second one.
-        if let PgWireFrontendMessage::Sync(message) = message {
-            handler.on_sync(socket, message).await?;
-            continue;
+        let is_sync = matches!(message, PgWireFrontendMessage::Sync(_));
+        let ends_transaction = is_sync || !message.is_extended_query();
+        match message {
+            PgWireFrontendMessage::Terminate(_) => break,
+            _ if is_sync => is_awaiting_sync = false,
+            _ if is_awaiting_sync => continue,
+            message => {
+                if let Err(error) = handler.handle_message(socket, message).await {
+                    handler.report_error(socket, error).await?;
+                    is_awaiting_sync = !ends_transaction;
+                }
+            }
         }
-        let is_extended_query = message.is_extended_query();
-        let cancel_request = cancellation.start_query().await;
-        let timeout = tokio::time::sleep(handler.session.get_statement_timeout());
-        let result = tokio::select! {
-            result = handler.handle_message(socket, message) => result,
-            _ = cancel_request => Err(ErrorKind::Cancelled.with_message("the client cancelled the statement").into()),
-            () = timeout => Err(ErrorKind::Cancelled.with_message("the statement exceeded statement_timeout").into()),
-        };
-        if let Err(error) = result {
-            // An interrupted portal may have lost a row.
-            socket.portal_store().clear_portals();
-            process_error(socket, error, is_extended_query).await?;
+        if ends_transaction {
+            handler.finish_messages(socket).await?;
         }
+        is_idle = ends_transaction || socket.read_buffer().is_empty();
     }
     Ok(())
 }

@@ -1,10 +1,8 @@
 //! The start of a connection: TLS, the token and the first settings.
 
 use std::sync::Arc;
-use std::task::Poll;
 
-use futures::future::poll_fn;
-use futures::{SinkExt, StreamExt};
+use futures::SinkExt;
 use pgwire::api::auth::{
     DefaultServerParameterProvider, finish_authentication, protocol_negotiation, save_startup_parameters_to_metadata,
 };
@@ -16,7 +14,9 @@ use pgwire::messages::startup::Authentication;
 use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
 use slotdb::{ConnectOptions, RefusalReason};
 use slotdb_net::ServerTls;
+use tokio::io::AsyncReadExt;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio_util::codec::Decoder;
 
 use super::handler::Socket;
 use super::session::Session;
@@ -26,6 +26,7 @@ use crate::table::Nodes;
 
 /// pgwire would buffer up to 1 GiB.
 const MAX_LOGIN_MESSAGE_BYTES: usize = 16 << 10;
+const MIN_READ_BYTES: usize = 4 << 10;
 
 pub struct Server {
     pub engine: Engine,
@@ -73,26 +74,35 @@ pub async fn log_in<'a>(
     let permit = server.permits.try_acquire().map_err(|_| {
         ErrorKind::TooManyConnections.with_message(format!("--max-connections is {}", server.max_connections))
     })?;
-    let session = Session::new(server.engine.clone(), Arc::new(nodes));
-    session.apply_startup_parameters(&startup.parameters)?;
+    let session = Session::new(server.engine.clone(), Arc::new(nodes), &startup.parameters)?;
 
     let (_, secret_key) = RandomPidSecretKeyGenerator::default().generate(socket);
     socket.set_pid_and_secret_key(socket.socket_addr().port().into(), secret_key);
     let mut parameters = DefaultServerParameterProvider::default();
     (parameters.is_superuser, parameters.default_transaction_read_only) = (false, true);
-    parameters.time_zone = "UTC".to_owned();
+    let [application_name, client_encoding, date_style, time_zone] =
+        session.list_reported_settings().map(|(_, value)| value);
+    (parameters.application_name, parameters.client_encoding) = (Some(application_name), Some(client_encoding));
+    (parameters.date_style, parameters.time_zone) = (date_style, time_zone);
     finish_authentication(socket, &parameters).await?;
     Ok(Some((session, permit)))
 }
 
-/// `None` at the end of the connection.
+/// `None` at the end of the connection. The socket's own stream would read without a limit while bytes are ready.
 pub async fn read_message(socket: &mut Socket, max_bytes: usize) -> PgWireResult<Option<PgWireFrontendMessage>> {
-    poll_fn(|context| match socket.poll_next_unpin(context) {
-        Poll::Pending if socket.read_buffer().len() > max_bytes => {
-            let message = format!("a message exceeds the limit of {max_bytes} bytes");
-            Poll::Ready(Err(ErrorKind::TooComplex.with_message(message).into()))
+    let mut buffer = std::mem::take(socket.read_buffer_mut());
+    loop {
+        if let Some(message) = socket.codec_mut().decode(&mut buffer)? {
+            *socket.read_buffer_mut() = buffer;
+            return Ok(Some(message));
         }
-        poll => poll.map(Option::transpose),
-    })
-    .await
+        if buffer.len() > max_bytes {
+            let message = format!("a message exceeds the limit of {max_bytes} bytes");
+            return Err(ErrorKind::TooComplex.with_message(message).into());
+        }
+        buffer.reserve(MIN_READ_BYTES);
+        if socket.get_mut().read_buf(&mut buffer).await? == 0 {
+            return Ok(None);
+        }
+    }
 }

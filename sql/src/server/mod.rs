@@ -6,8 +6,11 @@
 mod connection;
 mod encoding;
 mod handler;
+mod interruption;
 mod login;
+mod prepared;
 mod session;
+mod settings;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

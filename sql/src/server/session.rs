@@ -1,31 +1,31 @@
-//! The settings and the transaction block of one connection.
+//! The transaction of one connection, and the commands that change it or the settings.
+//!
+//! As in PostgreSQL, every statement is in a transaction. Without BEGIN, that ends with the `Query` message or at the
+//! next `Sync`. An error or a rollback restores the settings with which the transaction began.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::time::Duration;
 
 use chrono::{NaiveDateTime, Utc};
 use datafusion::sql::sqlparser::ast::{
-    ContextModifier, Expr, Reset, Set, Statement, TransactionIsolationLevel, TransactionMode,
+    ContextModifier, Expr, Ident, ObjectName, Reset, Set, Statement, TransactionAccessMode, TransactionMode,
 };
 use pgwire::messages::response::TransactionStatus;
 use slotdb::{Consistency, Position};
 
+use super::settings::{ISOLATION_LEVELS, Settings, parse_word};
 use crate::engine::{Engine, ParsedStatement, QueryPlan, parse_statements};
 use crate::error::{ErrorKind, Result};
+use crate::functions::refuse;
 use crate::table::{Nodes, Snapshot};
 
-/// Settings that drivers send or ask for. Each accepts only the values that would change nothing.
-const FIXED_SETTINGS: [(&str, &[&str]); 8] = [
-    ("client_encoding", &["UTF8", "UTF-8", "unicode"]),
-    ("datestyle", &["ISO, YMD", "ISO", "ISO, MDY"]),
-    ("default_transaction_read_only", &["on", "true"]),
-    ("extra_float_digits", &["1", "2", "3"]),
-    ("intervalstyle", &["postgres"]),
-    ("search_path", &["public"]),
-    ("standard_conforming_strings", &["on", "true"]),
-    ("timezone", &["UTC", "Etc/UTC", "GMT"]),
-];
+/// The settings whose values the server sends to the client, by the names that it sends.
+const REPORTED_SETTINGS: [&str; 4] = ["application_name", "client_encoding", "DateStyle", "TimeZone"];
+
+/// Pools send it when a connection is returned. No session can hold such a lock.
+static UNLOCK_STATEMENT: LazyLock<Statement> =
+    LazyLock::new(|| parse_statements("SELECT pg_advisory_unlock_all()").expect("it is valid").remove(0).syntax);
 
 pub struct Session {
     engine: Engine,
@@ -33,180 +33,187 @@ pub struct Session {
     state: Mutex<State>,
 }
 
-#[derive(Default)]
 struct State {
+    /// RESET restores them.
+    startup_settings: Settings,
     settings: Settings,
-    /// Transactions that state no isolation level read one snapshot.
-    is_repeatable_by_default: bool,
     transaction: Option<Transaction>,
 }
 
-#[derive(Clone, Default)]
-struct Settings {
-    consistency: Consistency,
-    /// 0 means no limit.
-    statement_timeout_ms: u64,
-}
-
 struct Transaction {
-    /// A rollback restores them.
+    /// `Idle` before BEGIN.
+    status: TransactionStatus,
     initial_settings: Settings,
-    is_repeatable: bool,
-    /// The snapshot of the first query, if `is_repeatable`.
-    position: Option<Position>,
+    /// One of [`ISOLATION_LEVELS`].
+    isolation_level: &'static str,
+    has_run_query: bool,
+    /// The snapshot of the first query with each consistency, if the isolation level keeps it.
+    positions: Vec<(Consistency, Position)>,
     start_time: NaiveDateTime,
     /// Drivers set one around their own queries. ROLLBACK TO is refused, so only the names are kept.
     savepoint_names: Vec<String>,
 }
 
 impl Session {
-    pub fn new(engine: Engine, nodes: Arc<Nodes>) -> Self {
-        Self { engine, nodes, state: Mutex::default() }
-    }
-
-    /// Of the other parameters, the server reports its own values to the client.
-    pub fn apply_startup_parameters(&self, parameters: &BTreeMap<String, String>) -> Result<()> {
-        let options = parameters.get("options").into_iter().flat_map(|options| options.split_whitespace());
-        let options = options.map(|option| option.trim_start_matches("-c")).filter(|option| !option.is_empty());
-        let options = options.map(|option| option.split_once('=').unwrap_or((option, "")));
-        let parameters = parameters.iter().map(|(name, value)| (&name[..], &value[..]));
-        let parameters = parameters.filter(|(name, _)| *name == "statement_timeout" || name.starts_with("slotdb."));
-        options.chain(parameters).try_for_each(|(name, value)| self.lock_state().settings.set_value(name, Some(value)))
+    pub fn new(engine: Engine, nodes: Arc<Nodes>, startup_parameters: &BTreeMap<String, String>) -> Result<Self> {
+        let settings = Settings::from_startup_parameters(startup_parameters)?;
+        let state = State { startup_settings: settings.clone(), settings, transaction: None };
+        Ok(Self { engine, nodes, state: Mutex::new(state) })
     }
 
     pub fn get_statement_timeout(&self) -> Duration {
-        match self.lock_state().settings.statement_timeout_ms {
-            0 => Duration::MAX,
-            timeout_ms => Duration::from_millis(timeout_ms),
-        }
+        self.lock_state().settings.get_statement_timeout()
     }
 
-    pub fn is_in_transaction(&self) -> bool {
-        self.lock_state().transaction.is_some()
+    pub fn get_transaction_status(&self) -> TransactionStatus {
+        self.lock_state().transaction.as_ref().map_or(TransactionStatus::Idle, |transaction| transaction.status)
+    }
+
+    pub fn list_reported_settings(&self) -> [(&'static str, String); 4] {
+        let settings = &self.lock_state().settings;
+        let get_value =
+            |name: &str| settings.get_value(&name.to_ascii_lowercase()).expect("it is a setting").to_owned();
+        REPORTED_SETTINGS.map(|name| (name, get_value(name)))
+    }
+
+    pub fn accepts_warnings(&self) -> bool {
+        self.lock_state().settings.get_value("client_min_messages").is_ok_and(|level| level != "error")
+    }
+
+    /// Commits the transaction, unless BEGIN has made it a block.
+    pub fn commit_implicit_transaction(&self) {
+        self.lock_state().transaction.take_if(|transaction| transaction.status == TransactionStatus::Idle);
+    }
+
+    /// Called after every error.
+    pub fn fail_transaction(&self) {
+        let state = &mut *self.lock_state();
+        let Some(mut transaction) = state.transaction.take() else { return };
+        state.settings = transaction.initial_settings.clone();
+        if transaction.status != TransactionStatus::Idle {
+            transaction.status = TransactionStatus::Error;
+            state.transaction = Some(transaction);
+        }
     }
 
     /// Whether [`Self::run_command`] runs `statement`, which then returns no rows.
     pub fn is_command(statement: &Statement) -> bool {
-        use Statement::{Commit, Deallocate, ReleaseSavepoint, Reset, Rollback, Savepoint, Set, StartTransaction};
         matches!(
             statement,
-            StartTransaction { .. }
-                | Commit { .. }
-                | Rollback { .. }
-                | Set(_)
-                | Reset(_)
-                | Deallocate { .. }
-                | Savepoint { .. }
-                | ReleaseSavepoint { .. }
+            Statement::StartTransaction { .. }
+                | Statement::Commit { .. }
+                | Statement::Rollback { .. }
+                | Statement::Set(_)
+                | Statement::Reset(_)
+                | Statement::Deallocate { .. }
+                | Statement::Close { .. }
+                | Statement::UNLISTEN { .. }
+                | Statement::Savepoint { .. }
+                | Statement::ReleaseSavepoint { .. }
         )
     }
 
     /// Returns the command's tag.
-    pub fn run_command(&self, statement: &Statement, status: TransactionStatus) -> Result<&'static str> {
+    pub fn run_command(&self, statement: &Statement) -> Result<&'static str> {
         let state = &mut *self.lock_state();
-        match statement {
-            Statement::Commit { chain: false, .. } if status != TransactionStatus::Error => {
-                state.transaction = None;
+        if let Statement::Commit { chain: false, .. } | Statement::Rollback { chain: false, savepoint: None } =
+            statement
+        {
+            let transaction = state.transaction.take();
+            let has_failed = transaction.as_ref().is_some_and(|block| block.status == TransactionStatus::Error);
+            if matches!(statement, Statement::Commit { .. }) && !has_failed {
                 return Ok("COMMIT");
             }
-            Statement::Commit { chain: false, .. } | Statement::Rollback { chain: false, savepoint: None } => {
-                if let Some(transaction) = state.transaction.take() {
-                    state.settings = transaction.initial_settings;
-                }
-                return Ok("ROLLBACK");
+            if let Some(transaction) = transaction {
+                state.settings = transaction.initial_settings;
             }
-            _ => check_transaction_status(status)?,
+            return Ok("ROLLBACK");
         }
-        match statement {
-            Statement::StartTransaction { modes, .. } => {
-                let is_repeatable = find_repeatability(modes).unwrap_or(state.is_repeatable_by_default);
-                let initial_settings = state.settings.clone();
-                state.transaction.get_or_insert(Transaction {
-                    initial_settings,
-                    is_repeatable,
-                    position: None,
-                    savepoint_names: Vec::new(),
-                    start_time: Utc::now().naive_utc(),
-                });
-                return Ok("BEGIN");
+        let transaction = state.enter_transaction()?;
+        Ok(match statement {
+            Statement::StartTransaction { modes, begin, .. } => {
+                transaction.apply_modes(modes)?;
+                transaction.status = TransactionStatus::Transaction;
+                if *begin { "BEGIN" } else { "START TRANSACTION" }
             }
-            Statement::Set(Set::SetTransaction { modes, snapshot: None, session }) => {
-                match (find_repeatability(modes), &mut state.transaction) {
-                    (Some(is_repeatable), _) if *session => state.is_repeatable_by_default = is_repeatable,
-                    (Some(is_repeatable), Some(transaction)) => transaction.is_repeatable = is_repeatable,
-                    _ => {}
-                }
-            }
-            Statement::Set(Set::SingleAssignment {
-                scope: None | Some(ContextModifier::Session),
-                variable,
-                values,
-                ..
-            }) => {
-                let value = Vec::from_iter(values.iter().map(format_value)).join(", ");
-                let value = Some(&value[..]).filter(|value| !value.eq_ignore_ascii_case("default"));
-                state.settings.set_value(&variable.to_string(), value)?;
-            }
-            Statement::Set(Set::SetTimeZone { value, .. }) => {
-                state.settings.set_value("timezone", Some(&format_value(value)))?;
-            }
+            Statement::Set(assignment) => state.run_set(assignment).map(|()| "SET")?,
             Statement::Reset(statement) => {
                 match &statement.reset {
-                    Reset::ALL => state.settings = Settings::default(),
-                    Reset::ConfigurationParameter(name) => state.settings.set_value(&name.to_string(), None)?,
+                    Reset::ALL => state.settings = state.startup_settings.clone(),
+                    Reset::ConfigurationParameter(name) => state.assign_value(&format_name(name), None)?,
                 }
-                return Ok("RESET");
+                "RESET"
             }
-            Statement::Savepoint { name } | Statement::ReleaseSavepoint { name } => {
-                let Some(Transaction { savepoint_names, .. }) = &mut state.transaction else {
-                    return Err(ErrorKind::Planning.with_message("a savepoint needs a transaction block"));
-                };
-                let name =
-                    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() };
-                if matches!(statement, Statement::Savepoint { .. }) {
-                    savepoint_names.push(name);
-                    return Ok("SAVEPOINT");
-                }
-                let index = savepoint_names.iter().rposition(|other| *other == name);
-                savepoint_names.truncate(
-                    index.ok_or_else(|| ErrorKind::Planning.with_message(format!("there is no savepoint {name}")))?,
-                );
-                return Ok("RELEASE");
+            Statement::Savepoint { .. } | Statement::ReleaseSavepoint { .. }
+                if transaction.status == TransactionStatus::Idle =>
+            {
+                return Err(ErrorKind::NoTransaction.with_message("a savepoint needs a transaction block"));
             }
-            Statement::Deallocate { .. } => return Ok("DEALLOCATE"),
-            _ => return Err(ErrorKind::Unsupported.with_message(format!("{statement} is not supported"))),
-        }
-        Ok("SET")
+            Statement::Savepoint { name } => {
+                transaction.savepoint_names.push(fold_identifier(name));
+                "SAVEPOINT"
+            }
+            Statement::ReleaseSavepoint { name } => {
+                let index = transaction.savepoint_names.iter().rposition(|other| *other == fold_identifier(name));
+                let index =
+                    index.ok_or_else(|| ErrorKind::Planning.with_message(format!("there is no savepoint {name}")));
+                transaction.savepoint_names.truncate(index?);
+                "RELEASE"
+            }
+            Statement::Deallocate { .. } => "DEALLOCATE",
+            Statement::Close { .. } => "CLOSE CURSOR",
+            // LISTEN is refused, so there is no channel to leave.
+            Statement::UNLISTEN { .. } => "UNLISTEN",
+            _ => return refuse(format!("{statement} is not supported")),
+        })
     }
 
-    pub async fn plan_query(&self, statement: &ParsedStatement, status: TransactionStatus) -> Result<QueryPlan> {
-        check_transaction_status(status)?;
-        let consistency = match &*self.lock_state() {
-            State { settings, transaction: Some(Transaction { position: Some(position), .. }), .. }
-                if settings.consistency == Consistency::Strong =>
-            {
-                Consistency::AtPosition(*position)
-            }
-            state => state.settings.consistency,
-        };
-        let snapshot = Snapshot::open(self.nodes.clone(), consistency).await?;
-        if let Some(transaction) = &mut self.lock_state().transaction
-            && transaction.is_repeatable
-            && consistency == Consistency::Strong
-        {
-            transaction.position = Some(snapshot.position);
+    /// Like [`Self::plan_query`], but starts no transaction: asyncpg sends no `Sync` after it has prepared a statement.
+    pub async fn plan_description(&self, statement: &ParsedStatement) -> Result<QueryPlan> {
+        let was_in_transaction = self.lock_state().transaction.is_some();
+        let plan = self.plan_query(statement).await?;
+        if !was_in_transaction {
+            self.commit_implicit_transaction();
         }
-        let start_time =
-            self.lock_state().transaction.as_ref().map_or(Utc::now().naive_utc(), |block| block.start_time);
-        let Statement::ShowVariable { variable } = &statement.syntax else {
-            return self.engine.plan_query(statement, snapshot, start_time).await;
+        Ok(plan)
+    }
+
+    pub async fn plan_query(&self, statement: &ParsedStatement) -> Result<QueryPlan> {
+        let start_time = self.lock_state().enter_transaction()?.start_time;
+        let (name, value) = match &statement.syntax {
+            Statement::ShowVariable { variable } => {
+                match &Vec::from_iter(variable.iter().map(|word| word.value.to_ascii_lowercase())).join(".")[..] {
+                    name @ "slotdb.position" => (name.to_owned(), self.open_snapshot().await?.position.to_string()),
+                    name => self.lock_state().show_value(name)?,
+                }
+            }
+            syntax if *syntax == *UNLOCK_STATEMENT => ("pg_advisory_unlock_all".to_owned(), String::new()),
+            _ => {
+                let plan = self.engine.plan_query(statement, self.open_snapshot().await?, start_time).await?;
+                return Ok(plan.with_unsupported_time_zone(self.lock_state().settings.get_unsupported_time_zone()));
+            }
         };
-        let name = Vec::from_iter(variable.iter().map(|word| word.value.to_ascii_lowercase())).join(".");
-        let value = self.lock_state().get_value(&name, snapshot.position)?;
-        // `name` is one of the known settings, and `value` is none of the client's text.
-        self.engine
-            .plan_query(&parse_statements(&format!("SELECT '{value}' AS \"{name}\""))?[0], snapshot, start_time)
-            .await
+        // `name` is one of the known settings. The statement reads no table, so it fixes no snapshot.
+        let statements = parse_statements(&format!("SELECT '{}' AS \"{name}\"", value.replace('\'', "''")))?;
+        self.engine.plan_query(&statements[0], Snapshot::without_tables(self.nodes.clone()), start_time).await
+    }
+
+    async fn open_snapshot(&self) -> Result<Snapshot> {
+        let (consistency, position) = {
+            let mut state = self.lock_state();
+            let consistency = state.settings.consistency;
+            let mut positions = state.enter_transaction()?.positions.iter();
+            (consistency, positions.find_map(|(other, position)| (*other == consistency).then_some(*position)))
+        };
+        let snapshot =
+            Snapshot::open(self.nodes.clone(), position.map_or(consistency, Consistency::AtPosition)).await?;
+        let mut state = self.lock_state();
+        let transaction = state.enter_transaction()?;
+        transaction.has_run_query = true;
+        if position.is_none() && matches!(transaction.isolation_level, "repeatable read" | "serializable") {
+            transaction.positions.push((consistency, snapshot.position));
+        }
+        Ok(snapshot)
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -215,85 +222,117 @@ impl Session {
 }
 
 impl State {
-    fn get_value(&self, name: &str, position: Position) -> Result<String> {
-        let is_repeatable =
-            self.transaction.as_ref().map_or(self.is_repeatable_by_default, |block| block.is_repeatable);
-        Ok(match name {
-            "slotdb.position" => position.to_string(),
-            "statement_timeout" => self.settings.statement_timeout_ms.to_string(),
-            "transaction_isolation" | "transaction.isolation.level" => {
-                if is_repeatable { "serializable" } else { "read committed" }.to_owned()
+    /// Starts a transaction if there is none.
+    fn enter_transaction(&mut self) -> Result<&mut Transaction> {
+        let name = "default_transaction_isolation";
+        let isolation_level = parse_word(name, &ISOLATION_LEVELS, self.settings.get_value(name)?)?;
+        let transaction = self.transaction.get_or_insert_with(|| Transaction {
+            status: TransactionStatus::Idle,
+            initial_settings: self.settings.clone(),
+            isolation_level,
+            has_run_query: false,
+            positions: Vec::new(),
+            start_time: Utc::now().naive_utc(),
+            savepoint_names: Vec::new(),
+        });
+        if transaction.status == TransactionStatus::Error {
+            return Err(ErrorKind::FailedTransaction.with_message("the transaction has failed; end it with ROLLBACK"));
+        }
+        Ok(transaction)
+    }
+
+    fn run_set(&mut self, statement: &Set) -> Result<()> {
+        match statement {
+            Set::SetTransaction { modes, snapshot: None, session: false } => {
+                self.enter_transaction()?.apply_modes(modes)
             }
-            _ => find_fixed_values(name)?[0].to_owned(),
-        })
+            Set::SetTransaction { modes, snapshot: None, session: true } => {
+                modes.iter().try_for_each(|mode| match mode {
+                    TransactionMode::IsolationLevel(level) => {
+                        self.settings.set_value("default_transaction_isolation", &level.to_string())
+                    }
+                    TransactionMode::AccessMode(mode) => {
+                        let value = if *mode == TransactionAccessMode::ReadOnly { "on" } else { "off" };
+                        self.settings.set_value("default_transaction_read_only", value)
+                    }
+                })
+            }
+            Set::SingleAssignment {
+                scope: None | Some(ContextModifier::Session),
+                hivevar: false,
+                variable,
+                values,
+            } => self.assign_value(&format_name(variable), format_values(values)),
+            Set::SetTimeZone { local: false, value } => {
+                self.assign_value("timezone", format_values(std::slice::from_ref(value)))
+            }
+            _ => refuse(format!("{statement} is not supported")),
+        }
+    }
+
+    /// A `value` of `None` restores that of the start-up.
+    fn assign_value(&mut self, name: &str, value: Option<String>) -> Result<()> {
+        match (name, value) {
+            ("transaction_isolation", Some(value)) => self.enter_transaction()?.set_isolation_level(&value),
+            ("transaction_isolation", None) => refuse("transaction_isolation cannot be reset"),
+            (_, Some(value)) => self.settings.set_value(name, &value),
+            (_, None) => self.settings.reset_value(name, &self.startup_settings),
+        }
+    }
+
+    /// Returns the title of the column, and the value. `name` has the words of SHOW, joined by dots.
+    fn show_value(&mut self, name: &str) -> Result<(String, String)> {
+        let (name, value) = match name {
+            "transaction_isolation" | "transaction.isolation.level" => {
+                ("transaction_isolation", self.enter_transaction()?.isolation_level)
+            }
+            "time.zone" => ("timezone", self.settings.get_value("timezone")?),
+            _ => (name, self.settings.get_value(name)?),
+        };
+        Ok((name.to_owned(), value.to_owned()))
     }
 }
 
-impl Settings {
-    /// A `value` of `None` restores the default.
-    fn set_value(&mut self, name: &str, value: Option<&str>) -> Result<()> {
-        let create_error = |expected| ErrorKind::Data.with_message(format!("{name} must be {expected}"));
-        match (&name.to_ascii_lowercase()[..], value) {
-            ("slotdb.at_position" | "slotdb.at_time", None) => self.consistency = Consistency::Strong,
-            ("slotdb.at_position", Some(value)) => {
-                let position = value.parse().map_err(|_| create_error("a position"))?;
-                self.consistency = Consistency::AtPosition(Position(position));
-            }
-            ("slotdb.at_time", Some(value)) => {
-                let time = value.parse().map_err(|_| create_error("a time such as 2027-01-07T13:00:00Z"))?;
-                self.consistency = Consistency::AtTime(slotdb_flags::convert_time(time));
-            }
-            ("statement_timeout", value) => {
-                let timeout_ms = value.map_or(Some(0), parse_duration_ms);
-                self.statement_timeout_ms =
-                    timeout_ms.ok_or_else(|| create_error("a whole number of ms, s, min or h"))?;
-            }
-            ("application_name" | "client_min_messages", _) => {}
-            (name, value) => {
-                let values = find_fixed_values(name)?;
-                if value.is_some_and(|value| !values.iter().any(|known| known.eq_ignore_ascii_case(value))) {
-                    return Err(create_error(values[0]));
-                }
-            }
+impl Transaction {
+    /// An access mode changes nothing, since every write is refused.
+    fn apply_modes(&mut self, modes: &[TransactionMode]) -> Result<()> {
+        modes.iter().try_for_each(|mode| match mode {
+            TransactionMode::IsolationLevel(level) => self.set_isolation_level(&level.to_string()),
+            TransactionMode::AccessMode(_) => Ok(()),
+        })
+    }
+
+    fn set_isolation_level(&mut self, value: &str) -> Result<()> {
+        let level = parse_word("transaction_isolation", &ISOLATION_LEVELS, value)?;
+        if level != self.isolation_level && (self.has_run_query || !self.savepoint_names.is_empty()) {
+            let message = "the isolation level must be set before the transaction's first query or savepoint";
+            return Err(ErrorKind::ActiveTransaction.with_message(message));
         }
+        self.isolation_level = level;
         Ok(())
     }
 }
 
-fn check_transaction_status(status: TransactionStatus) -> Result<()> {
-    let message = "the transaction has failed; end it with ROLLBACK";
-    if status == TransactionStatus::Error { Err(ErrorKind::FailedTransaction.with_message(message)) } else { Ok(()) }
+pub fn fold_identifier(name: &Ident) -> String {
+    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
 }
 
-fn find_fixed_values(name: &str) -> Result<&'static [&'static str]> {
-    let values = FIXED_SETTINGS.iter().find_map(|(known, values)| (*known == name).then_some(*values));
-    values.ok_or_else(|| ErrorKind::Unsupported.with_message(format!("the setting {name:?} is not supported")))
+fn format_name(name: &ObjectName) -> String {
+    let parts = name.0.iter().map(|part| part.as_ident().map_or_else(|| part.to_string(), |word| word.value.clone()));
+    Vec::from_iter(parts).join(".").to_ascii_lowercase()
 }
 
-/// `None` if `modes` has no isolation level.
-fn find_repeatability(modes: &[TransactionMode]) -> Option<bool> {
-    use TransactionIsolationLevel::{ReadCommitted, ReadUncommitted};
-    modes.iter().find_map(|mode| match mode {
-        TransactionMode::IsolationLevel(level) => Some(!matches!(level, ReadCommitted | ReadUncommitted)),
-        TransactionMode::AccessMode(_) => None,
-    })
-}
-
-fn format_value(value: &Expr) -> String {
-    match value {
-        Expr::Value(value) if let Some(text) = value.clone().into_string() => text,
-        value => value.to_string(),
+/// `None` for DEFAULT.
+fn format_values(values: &[Expr]) -> Option<String> {
+    if let [Expr::Identifier(Ident { value, quote_style: None, .. })] = values
+        && value.eq_ignore_ascii_case("default")
+    {
+        return None;
     }
-}
-
-fn parse_duration_ms(text: &str) -> Option<u64> {
-    let (count, unit) = text.split_at(text.find(|character: char| !character.is_ascii_digit()).unwrap_or(text.len()));
-    let unit_ms = match unit.trim_ascii() {
-        "" | "ms" => 1,
-        "s" => 1000,
-        "min" => 60_000,
-        "h" => 3_600_000,
-        _ => return None,
-    };
-    count.parse::<u64>().ok()?.checked_mul(unit_ms)
+    let texts = values.iter().map(|value| match value {
+        Expr::Value(value) if let Some(text) = value.clone().into_string() => text,
+        Expr::Identifier(name) => fold_identifier(name),
+        value => value.to_string(),
+    });
+    Some(Vec::from_iter(texts).join(", "))
 }

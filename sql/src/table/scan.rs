@@ -1,5 +1,6 @@
 //! Divides a scan into partitions, each of which reads some ranges from one node.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
@@ -9,11 +10,12 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
-use futures::future::try_join_all;
+use futures::future::{poll_fn, try_join_all};
 use futures::stream;
 use slotdb::limits::{MAX_PAGE_ROWS, MAX_SPLIT_PARTS};
 use slotdb::model::{Name, Query, QueryResult, Selection};
 use slotdb::{Database, KeyRange, RowRef, Scan};
+use tokio::runtime::Handle;
 
 use super::batch::{BatchBuilder, BatchEncoder};
 use super::snapshot::Snapshot;
@@ -48,7 +50,8 @@ impl TableScan {
         let (scan, count) = (Arc::new(self), ranges.len().clamp(1, max_count));
         let partitions = (0..count).zip(clients.iter().cycle()).map(|(index, client)| {
             let ranges = ranges.iter().skip(index).step_by(count).rev().cloned().collect();
-            Arc::new(ScanPartition { scan: scan.clone(), client: snapshot.pin_client(client), ranges }) as _
+            let (client, main_runtime) = (snapshot.pin_client(client), Handle::current());
+            Arc::new(ScanPartition { scan: scan.clone(), client, ranges, main_runtime }) as _
         });
         Ok(partitions.collect())
     }
@@ -71,6 +74,8 @@ struct ScanPartition {
     client: Database,
     /// What is left to read, last range first.
     ranges: Vec<KeyRange>,
+    /// Has the sockets, timers and tasks of `client`, which outlive the workers of the query.
+    main_runtime: Handle,
 }
 
 impl PartitionStream for ScanPartition {
@@ -81,7 +86,15 @@ impl PartitionStream for ScanPartition {
     fn execute(&self, context: Arc<TaskContext>) -> SendableRecordBatchStream {
         let reservation = MemoryConsumer::new(format!("scan of {}", self.scan.table)).register(context.memory_pool());
         let batches = stream::try_unfold((self.clone(), reservation), |(mut partition, reservation)| async {
-            let batch = partition.read_batch(&reservation).await?;
+            let main_runtime = partition.main_runtime.clone();
+            let batch = {
+                let mut read = pin!(partition.read_batch(&reservation));
+                poll_fn(|context| {
+                    let _guard = main_runtime.enter();
+                    read.as_mut().poll(context)
+                })
+                .await?
+            };
             Ok::<_, DataFusionError>(batch.map(|batch| (batch, (partition, reservation))))
         });
         Box::pin(RecordBatchStreamAdapter::new(self.schema().clone(), batches))

@@ -41,6 +41,11 @@ impl Snapshot {
         Ok(Self { position: response.position, nodes, tables })
     }
 
+    /// For a statement of constants.
+    pub fn without_tables(nodes: Arc<Nodes>) -> Self {
+        Self { position: Position(0), nodes, tables: Vec::new() }
+    }
+
     pub(super) fn pin_client(&self, client: &Database) -> Database {
         client.with_consistency(Consistency::AtPosition(self.position))
     }

@@ -15,6 +15,7 @@ use datafusion::scalar::ScalarValue;
 
 use super::expressions::create_case;
 use super::{Binder, Scope};
+use crate::engine::checkpoints::CheckedAccumulator;
 use crate::engine::operators::remove_duplicates;
 use crate::error::{ErrorKind, Result};
 use crate::functions::{AGGREGATES, NumericType, Operation, SqlType, WINDOW_VALUE_CHECKS, refuse};
@@ -207,13 +208,13 @@ impl AggregateUDFImpl for UnorderedAggregate {
     }
 
     fn accumulator(&self, arguments: AccumulatorArgs<'_>) -> Result<Box<dyn Accumulator>, DataFusionError> {
-        self.0.accumulator(arguments)
+        Ok(Box::new(CheckedAccumulator(self.0.accumulator(arguments)?)))
     }
 
     fn create_sliding_accumulator(
         &self,
         arguments: AccumulatorArgs<'_>,
     ) -> Result<Box<dyn Accumulator>, DataFusionError> {
-        self.0.create_sliding_accumulator(arguments)
+        Ok(Box::new(CheckedAccumulator(self.0.create_sliding_accumulator(arguments)?)))
     }
 }

@@ -169,6 +169,11 @@ impl Binder<'_> {
         arguments: Vec<Expr>,
         scope: &Scope<'_>,
     ) -> Result<Expr> {
+        let uses_timestamptz =
+            function.parameters.iter().chain([&function.result]).any(|other| *other == SqlType::Timestamptz);
+        if uses_timestamptz && !matches!(function.name, "timezone" | "to_timestamp") {
+            self.require_utc(&format!("{} with a timestamptz", function.name))?;
+        }
         let return_type = match function.result {
             SqlType::Numeric => infer_numeric_type(function, &arguments, scope)?.to_arrow(),
             result => result.to_arrow(),

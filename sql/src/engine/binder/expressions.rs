@@ -10,12 +10,14 @@ use super::{Binder, Scope};
 use crate::engine::rewrite::rewrite_plan;
 use crate::error::{ErrorKind, Result};
 use crate::functions::{MAX_VALUE_BYTES, Operation, SqlType, refuse};
+use crate::limits::check_limits;
 
 /// The most that an operand which is written twice counts for each of its nodes. It bounds the time of planning.
 const COPIED_NODE_BYTES: usize = 1024;
 
 impl Binder<'_> {
     pub(super) fn bind(&self, expression: Expr, scope: &Scope<'_>) -> Result<Expr> {
+        check_limits()?;
         let bind_condition = |operand| Ok(Transformed::yes(self.bind_condition(operand, scope)?));
         Ok(match expression {
             // See `mark_as_bound`.
@@ -88,7 +90,13 @@ impl Binder<'_> {
             return Ok(Expr::Placeholder(datafusion::logical_expr::expr::Placeholder::new_with_field(name, None)));
         };
         match parameters.get(index) {
-            Some(value) => self.copy_operand(&lit(value.clone())),
+            Some(value) => {
+                // Its text may have had no offset.
+                if SqlType::from_arrow(&value.data_type()) == Some(SqlType::Timestamptz) {
+                    self.require_utc("a timestamptz parameter")?;
+                }
+                self.copy_operand(&lit(value.clone()))
+            }
             None => Err(ErrorKind::Planning.with_message(format!("there is no parameter {name}"))),
         }
     }

@@ -36,6 +36,7 @@ use super::operators::{ColumnNames, create_projection};
 use super::rewrite::rewrite_plan;
 use crate::error::{ErrorKind, Result};
 use crate::functions::{Operation, SqlType, refuse};
+use crate::limits::check_limits;
 
 /// Twice the limit of a statement's text, since a table in WITH counts with each use, and so does that use.
 const MAX_EXPANDED_TABLE_COUNT: usize = 2 * super::statement::MAX_TABLE_COUNT;
@@ -56,6 +57,8 @@ pub struct Binder<'a> {
     /// A `Utf8` value or NULL gets its type from its context. `None` infers the types of the parameters instead.
     parameters: Option<&'a [ScalarValue]>,
     start_time: NaiveDateTime,
+    /// The session's, if it is not UTC.
+    unsupported_time_zone: Option<&'a str>,
     names: ColumnNames,
     /// By the parameter's index.
     inferred_types: RefCell<BTreeMap<usize, Option<SqlType>>>,
@@ -94,9 +97,20 @@ impl<'a> Binder<'a> {
         tables: &'a Tables,
         parameters: Option<&'a [ScalarValue]>,
         start_time: NaiveDateTime,
+        unsupported_time_zone: Option<&'a str>,
     ) -> Self {
         let (names, inferred_types, copied_bytes, table_count) = Default::default();
-        Self { state, tables, parameters, start_time, names, inferred_types, copied_bytes, table_count }
+        Self {
+            state,
+            tables,
+            parameters,
+            start_time,
+            unsupported_time_zone,
+            names,
+            inferred_types,
+            copied_bytes,
+            table_count,
+        }
     }
 
     pub fn bind_statement(&self, query: &Query) -> Result<LogicalPlan> {
@@ -121,7 +135,18 @@ impl<'a> Binder<'a> {
         selection.outputs.iter().map(|output| self.resolve_literal(output.clone(), scope)).collect()
     }
 
+    /// `form` gives another result in another time zone.
+    fn require_utc(&self, form: &str) -> Result<()> {
+        self.unsupported_time_zone.map_or(Ok(()), |name| {
+            refuse(format!(
+                "{form} depends on the time zone, and the connection's is {name:?}; only UTC is supported, so run SET \
+                 TIME ZONE 'UTC'"
+            ))
+        })
+    }
+
     fn count_table(&self) -> Result<()> {
+        check_limits()?;
         self.table_count.set(self.table_count.get() + 1);
         if self.table_count.get() > MAX_EXPANDED_TABLE_COUNT {
             return Err(ErrorKind::TooComplex.with_message(format!(

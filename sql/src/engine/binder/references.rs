@@ -25,10 +25,12 @@ use crate::engine::operators::create_projection;
 use crate::engine::syntax::CALL_FUNCTION;
 use crate::error::{ErrorKind, Result};
 use crate::functions::refuse;
+use crate::limits::check_limits;
 
 impl Binder<'_> {
     pub(super) fn resolve(&self, syntax: &ast::Expr, namespace: &Namespace<'_>) -> Result<Expr> {
         use ast::Expr as Syntax;
+        check_limits()?;
         let resolve = |operand: &Syntax| self.resolve(operand, namespace);
         let resolve_boxed = |operand: &Syntax| resolve(operand).map(Box::new);
         let combine = |left, operator, right| Ok(binary_expr(resolve(left)?, operator, resolve(right)?));
