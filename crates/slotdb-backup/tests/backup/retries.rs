@@ -193,8 +193,8 @@ async fn the_startup_check_waits_for_the_key_limit_and_repeats_no_put() {
     let emulator = start_emulator();
     let proxy = start_throttling_proxy(&emulator).await;
     proxy.open_bucket("started").probe_for_node().await.unwrap();
-    // Three racing creates, five others and a damaged one, then one more PUT of each of four objects.
-    assert_eq!(proxy.get_requests().iter().filter(|request| request.method == "PUT").count(), 13);
+    // Three racing creates, five others, an intact and a damaged one, then one more PUT of each of four objects.
+    assert_eq!(proxy.get_requests().iter().filter(|request| request.method == "PUT").count(), 14);
 }
 
 #[tokio::test]
