@@ -19,6 +19,8 @@ Scripts: `views/refused_open_creates_subscription`, `adoption/failed_purge_moves
 | `restore-table` | The source, the name | The table, batches, indexes, the schema | Status 4 |
 | `delete-range --batch-size` | The bounds | Batches | Status 4 |
 | `drain`, `transfer-leader` | The version; the token, by the node | The request, which it repeats until the node is done | Now status 4, where a timeout had 1 |
+| `security init`, `add-token` | The files that exist, the rights | The files; then they print | Now status 4. `init` has 0 if only its instructions are lost |
+| `backup` | The destination | Objects of a copy that counts as unfinished | Status 1: the database is unchanged, and an earlier backup stays usable |
 | `resolve_intent` with a key | Nothing | Aborts the send; resolves the key | Its own error. It changes no row, and may be repeated |
 | `acknowledge_subscription`, `retire_writers`, closures, `force_purge` | Reads | One write | None is possible |
 

@@ -10,6 +10,8 @@ use slotdb_node::security::{
     NamedToken, NamedTokens, Permission, Rights, TableOperation, TokenHash, find_token_hashes, parse_named_tokens,
 };
 
+use crate::data::output::Incomplete;
+
 #[derive(clap::Args)]
 pub struct AddTokenArgs {
     directory: PathBuf,
@@ -61,8 +63,10 @@ pub fn add_token(args: AddTokenArgs) -> anyhow::Result<()> {
         }
         Ok(())
     })?;
-    writeln!(std::io::stdout(), "{token}")
-        .map_err(|error| anyhow!("added a token to {:?}, but cannot print it to standard output: {error}", args.name))
+    writeln!(std::io::stdout(), "{token}").map_err(|error| {
+        let cause = anyhow!("added a token to {:?}, but cannot print it to standard output: {error}", args.name);
+        Incomplete::new(&cause, "nobody has that token; run the command again for another").into()
+    })
 }
 
 pub fn remove_token(args: RemoveTokenArgs) -> anyhow::Result<()> {

@@ -21,6 +21,7 @@ use slotdb_node::security::files::{
 };
 
 use super::named_tokens::{AddTokenArgs, RemoveTokenArgs, add_token, create_token, remove_token};
+use crate::data::output::{Incomplete, print_message};
 
 const VALIDITY_DAYS: u32 = 3650;
 const BUILT_IN_NAMES: [&str; 4] = [NODE_SERVER_NAME, "localhost", "127.0.0.1", "::1"];
@@ -58,7 +59,8 @@ fn initialize_directory(directory: &Path, hosts: Vec<String>) -> anyhow::Result<
     let result = DirBuilder::new().recursive(true).mode(0o700).create(directory);
     result.with_context(|| format!("cannot create {}", directory.display()))?;
     for (name, content) in files {
-        write_private_file(&directory.join(name), &content)?;
+        let advice = "the directory is incomplete; remove the files that were written, and run the command again";
+        write_private_file(&directory.join(name), &content).map_err(|error| Incomplete::new(&error, advice))?;
     }
     let directory = directory.display();
     let instructions = format!(
@@ -66,8 +68,10 @@ fn initialize_directory(directory: &Path, hosts: Vec<String>) -> anyhow::Result<
          Give each client {CA_CERTIFICATE_FILE} and one of: {}",
         token_file_names.join(", ")
     );
-    writeln!(std::io::stdout(), "{instructions}")
-        .with_context(|| format!("wrote {directory}, but cannot print to standard output"))
+    if let Err(error) = writeln!(std::io::stdout(), "{instructions}") {
+        print_message(format_args!("wrote {directory}, but cannot print to standard output: {error}"));
+    }
+    Ok(())
 }
 
 /// Returns file names with their PEM text.

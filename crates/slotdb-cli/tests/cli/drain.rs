@@ -30,4 +30,11 @@ fn leadership_moves_to_the_named_node_and_leaves_a_drained_one() {
     first.run_client(&["transfer-leader", &second.addresses]).expect_error("the node is drained");
     first.run_client(&["drain", "--undo", &second.addresses]).expect_exit_code(0);
     first.run_client(&["transfer-leader", &second.addresses]).expect_exit_code(0);
+
+    // The last node stays drained although no other can lead, so the command must not report that nothing has changed.
+    [&first, &third]
+        .into_iter()
+        .for_each(|node| drop(first.run_client(&["drain", &node.addresses]).expect_exit_code(0)));
+    let output = first.run_client(&["drain", &second.addresses, "--timeout-ms", "3000"]);
+    output.expect_exit_code(4).expect_error("the node may go on draining");
 }

@@ -48,5 +48,13 @@ fn add_token_reports_a_token_that_it_cannot_print() {
     reader.shutdown(std::net::Shutdown::Both).unwrap();
     let mut command = create_command(&["security", "add-token"]);
     let output = Output::collect(command.arg(directory.path()).arg("shop").stdout(OwnedFd::from(writer)), b"");
-    output.expect_exit_code(1).expect_error("cannot print it");
+    output.expect_exit_code(4).expect_error("cannot print it");
+}
+
+#[test]
+fn init_succeeds_although_it_cannot_print_its_instructions() {
+    let (directory, output) = (tempfile::tempdir().unwrap(), std::fs::File::create("/dev/full").unwrap());
+    Output::collect(create_command(&["security", "init"]).arg(directory.path()).stdout(output), b"")
+        .expect_exit_code(0);
+    assert!(directory.path().join("admin.token").exists());
 }
