@@ -110,6 +110,7 @@ impl HttpServer {
             keep_alive_interval: options.keep_alive_interval,
             watches: WatchLimit::new(options.max_watch_bytes),
             shutdown: shutdown.clone(),
+            final_cluster_version: Default::default(),
         });
         let accept_loop = accept_connections(context, listener, max_connections, tasks.clone());
         tasks.spawn(shutdown.clone().run_until_cancelled_owned(accept_loop));

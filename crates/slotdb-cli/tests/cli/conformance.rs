@@ -14,8 +14,7 @@ fn http_gives_the_expected_results() {
 }
 
 #[test]
-#[should_panic = "first_insert_wins"]
-fn known_issue_http_gives_the_expected_results_with_an_idempotency_key_on_every_write() {
+fn http_gives_the_expected_results_with_an_idempotency_key_on_every_write() {
     run_cases(InterfaceKind::KeyedHttp);
 }
 

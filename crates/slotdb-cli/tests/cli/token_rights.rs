@@ -145,10 +145,12 @@ fn list_table_requests(table: &str, position: Position) -> Vec<(Request, &'stati
     let watch = WatchQuery { ranges, after: position, skipped_count: 0, include_previous: true, fields: None };
     let mutations = vec![slotdb::model::Mutation { table: table.into(), key: 1.into(), kind: MutationKind::Delete }];
     let attempt = Transaction { checks: Vec::new(), mutations, idempotency_key: Some(format!("attempt {table}")) };
+    let keyed_insert = Insert::new(table, 1, value.clone()).into_transaction(format!("insert {table}"));
     let (inserters, updaters, deleters) = ("insert write resolve", "update write resolve", "delete write resolve");
     let (putters, writers) = ("write resolve", "insert update delete write resolve");
     vec![
         (Request::Write(Operation::Insert(Insert::new(table, 1, value.clone()))), inserters),
+        (Request::Write(Operation::KeyedInsert(keyed_insert)), inserters),
         (mutate_row(MutationKind::Create { value: value.clone(), ttl_ms: None }), inserters),
         (mutate_row(MutationKind::CreateUntil { value: value.clone(), expires_at: Timestamp(1) }), inserters),
         (mutate(Default::default(), MutationKind::Allocate(Allocation::new("pool", 1, json!({})).into())), inserters),

@@ -6,7 +6,7 @@
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Key, Name, Value};
+use super::{Key, Mutation, MutationKind, Name, Transaction, Value};
 use crate::ids::KeyspaceId;
 
 const MAX_FIELD_COUNT: usize = 5;
@@ -24,6 +24,23 @@ pub struct Insert {
 impl Insert {
     pub fn new(table: impl Into<Name>, key: impl Into<Key>, value: impl Into<Value>) -> Self {
         Self { table: table.into(), table_id: None, key: key.into(), value: value.into() }
+    }
+
+    /// The transaction of an [`super::Operation::KeyedInsert`].
+    pub fn into_transaction(self, idempotency_key: String) -> Transaction {
+        let kind = MutationKind::Create { value: self.value, ttl_ms: None };
+        let mutations = vec![Mutation { table: self.table, key: self.key, kind }];
+        Transaction { checks: Vec::new(), mutations, idempotency_key: Some(idempotency_key) }
+    }
+
+    /// The inverse of [`Self::into_transaction`]. `None` for a transaction of any other form.
+    pub fn from_transaction(transaction: &Transaction) -> Option<(Self, &str)> {
+        match (&transaction.checks[..], &transaction.mutations[..]) {
+            ([], [Mutation { table, key, kind: MutationKind::Create { value, ttl_ms: None } }]) => {
+                Some((Self::new(table.clone(), key.clone(), value.clone()), transaction.idempotency_key.as_deref()?))
+            }
+            _ => None,
+        }
     }
 }
 

@@ -101,12 +101,17 @@ pub enum Operation {
     ForcePurge {
         position: Option<Position>,
     },
+    /// An `Insert` with an idempotency key, from cluster version 6 on. It has the form of one `Create`, which is what
+    /// earlier versions send in its place, so a repeat across the raise gets the first verdict.
+    KeyedInsert(Transaction),
 }
 
 impl Operation {
     pub fn get_transaction(&self) -> Option<&Transaction> {
         match self {
-            Self::Transaction(transaction) | Self::Attempt(transaction) => Some(transaction),
+            Self::Transaction(transaction) | Self::Attempt(transaction) | Self::KeyedInsert(transaction) => {
+                Some(transaction)
+            }
             _ => None,
         }
     }

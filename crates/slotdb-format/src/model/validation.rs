@@ -54,7 +54,12 @@ impl Operation {
             Self::Attempt(Transaction { idempotency_key: None, .. }) => {
                 Err(InvalidInput::new("an attempt needs an idempotency key"))
             }
-            Self::Transaction(transaction) | Self::Attempt(transaction) => transaction.validate(),
+            Self::KeyedInsert(transaction) if Insert::from_transaction(transaction).is_none() => {
+                Err(InvalidInput::new("a keyed insert needs an idempotency key, and one create without an expiry"))
+            }
+            Self::Transaction(transaction) | Self::Attempt(transaction) | Self::KeyedInsert(transaction) => {
+                transaction.validate()
+            }
             Self::Insert(insert) => insert.validate(),
             Self::CreateTable { name, .. } | Self::DropTable { name } => validate_table_name(name),
             Self::DropIndex { table, name } => validate_table_name(table).and(validate_index_name(name)),

@@ -156,7 +156,9 @@ impl Operation {
     ) -> impl Iterator<Item = (usize, &Name, &Key, &mut Value)> {
         let (inserted, mutations) = match self {
             Self::Insert(insert) => (Some((0, &insert.table, &insert.key, &mut insert.value)), &mut [][..]),
-            Self::Transaction(transaction) | Self::Attempt(transaction) => (None, &mut transaction.mutations[..]),
+            Self::Transaction(transaction) | Self::Attempt(transaction) | Self::KeyedInsert(transaction) => {
+                (None, &mut transaction.mutations[..])
+            }
             _ => (None, &mut [][..]),
         };
         let rows = mutations.iter_mut().enumerate().filter_map(|(index, mutation)| {

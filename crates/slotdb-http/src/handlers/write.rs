@@ -12,7 +12,7 @@ use serde_json::json;
 use slotdb::json::{
     JsonKey, JsonText, JsonTransaction, JsonVerdict, deserialize_present, estimate_row_bytes, parse_value_fields,
 };
-use slotdb::model::{MutationKind, Outcome};
+use slotdb::model::{Insert, MutationKind, Outcome};
 use slotdb::{FailureReason, Position, Route, TransactionBuilder, Value, Verdict};
 
 use crate::budget::Reservation;
@@ -66,9 +66,11 @@ pub async fn insert_row(call: Call) -> CallResult {
     if call.get_parameter("route").is_some_and(|route| !["log", "auto", "direct"].contains(&route)) {
         return Err(ApiError::for_invalid_input("route must be log, auto or direct"));
     }
-    if get_idempotency_key(&call)?.is_some() {
-        let transaction = call.get_database()?.transaction().create(call.get_table(), key.0, value);
-        return create_verdict_response(&call, commit_with_key(&call, transaction).await?, StatusCode::CONFLICT).await;
+    if let Some(idempotency_key) = get_idempotency_key(&call)?.map(str::to_owned) {
+        let (database, insert) = (call.get_database()?, Insert::new(call.get_table(), key.0, value));
+        let cluster_version = call.context.get_cluster_version(&database).await?;
+        let write = async move { database.insert_once(insert, idempotency_key, cluster_version).await };
+        return create_verdict_response(&call, call.run_write(write).await?, StatusCode::CONFLICT).await;
     }
     let (database, table) = (call.get_database()?.with_route(Route::Log), call.get_table().to_owned());
     let receipt = call.run_write(async move { database.insert(&table, key.0, value).await }).await?;

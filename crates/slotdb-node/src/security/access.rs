@@ -160,9 +160,9 @@ impl Access {
     /// On failure, this and the other checks return a description of what is not permitted.
     pub(crate) fn check_operation(&self, operation: &Operation) -> Result<(), Denial> {
         match operation {
-            Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
-                self.check_transaction(transaction)
-            }
+            Operation::Transaction(transaction)
+            | Operation::Attempt(transaction)
+            | Operation::KeyedInsert(transaction) => self.check_transaction(transaction),
             Operation::Insert(insert) => {
                 self.check_level(Permission::ReadWrite, "writes")?;
                 self.check_table(&insert.table, TableOperation::Insert)

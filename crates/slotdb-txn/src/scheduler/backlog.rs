@@ -114,7 +114,9 @@ fn get_deadline(queued: &QueuedSubmission) -> Option<Instant> {
 
 fn get_idempotency_key(queued: &QueuedSubmission) -> Option<&String> {
     match &queued.submission.intent.operation {
-        Operation::Transaction(transaction) => transaction.idempotency_key.as_ref(),
+        Operation::Transaction(transaction) | Operation::KeyedInsert(transaction) => {
+            transaction.idempotency_key.as_ref()
+        }
         _ => None,
     }
 }

@@ -157,7 +157,9 @@ fn list_written_keys(submission: &Submission) -> Vec<(Name, Key)> {
     for intent in submission.unfolded.iter().chain([&submission.intent]) {
         match &intent.operation {
             Operation::Insert(insert) => keys.push((insert.table.clone(), insert.key.clone())),
-            Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
+            Operation::Transaction(transaction)
+            | Operation::Attempt(transaction)
+            | Operation::KeyedInsert(transaction) => {
                 keys.extend(
                     transaction.mutations.iter().map(|mutation| (mutation.table.clone(), mutation.key.clone())),
                 );
@@ -181,7 +183,9 @@ fn may_use_direct_table(submission: &Submission, catalog: &Catalog) -> bool {
             | Operation::CreatePinnedIndex { table, .. }
             | Operation::CreateCoveringIndex { table, .. } => may_be_direct(table),
             Operation::DropTable { name } => may_be_direct(name),
-            Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
+            Operation::Transaction(transaction)
+            | Operation::Attempt(transaction)
+            | Operation::KeyedInsert(transaction) => {
                 transaction.checks.iter().any(is_checked) || transaction.mutations.iter().any(is_used)
             }
             _ => false,

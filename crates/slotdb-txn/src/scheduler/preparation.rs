@@ -159,7 +159,7 @@ impl PreparedGroup {
         let sources: Vec<&Source> = sources.map(|(_, (source, _))| source).collect();
         let get_mutations = |source| match source {
             &Source::Decoded(Some(ref queued)) => match &queued.submission.intent.operation {
-                Operation::Transaction(transaction) => &transaction.mutations[..],
+                Operation::Transaction(transaction) | Operation::KeyedInsert(transaction) => &transaction.mutations[..],
                 _ => &[],
             },
             _ => &[],

@@ -140,9 +140,9 @@ impl QueuedSubmission {
 fn count_keys(submission: &Submission) -> usize {
     submission.unfolded.len()
         + match &submission.intent.operation {
-            Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
-                transaction.checks.len() + transaction.mutations.len()
-            }
+            Operation::Transaction(transaction)
+            | Operation::Attempt(transaction)
+            | Operation::KeyedInsert(transaction) => transaction.checks.len() + transaction.mutations.len(),
             _ => 1,
         }
 }
@@ -150,7 +150,7 @@ fn count_keys(submission: &Submission) -> usize {
 fn hash_shape(submission: &Submission) -> u64 {
     let (variant, names): (u64, [Option<&str>; 2]) = match &submission.intent.operation {
         Operation::Insert(insert) => (0, [Some(&insert.table), None]),
-        Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
+        Operation::Transaction(transaction) | Operation::Attempt(transaction) | Operation::KeyedInsert(transaction) => {
             let checked = transaction.checks.first();
             let checked = checked.map(|(Check::Row { table, .. } | Check::RangeUnchanged { table, .. })| &**table);
             (1, [checked, transaction.mutations.first().map(|mutation| &*mutation.table)])

@@ -3,12 +3,14 @@
 
 use bytes::Bytes;
 use slotdb_format::block::Record;
+use slotdb_format::ids::IntentId;
 use slotdb_format::log::{Effect, StateKey, StoredOutcome, StoredVerdict};
-use slotdb_format::model::{FailedCheck, FailureReason, InvalidInput, Key, Outcome, Transaction};
+use slotdb_format::model::{FailedCheck, FailureReason, Insert, InvalidInput, Key, Outcome, Transaction};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 
 use super::Decision;
+use super::insert::evaluate_insert;
 use super::transaction::evaluate_transaction;
 use super::view::View;
 use crate::erasure::hashed_keys::filter_expired_key;
@@ -28,6 +30,29 @@ pub(super) fn evaluate_with_key(
     key: &str,
     transaction: Option<&Transaction>,
 ) -> Result<Decision, Deferred> {
+    evaluate_once(view, key, transaction, |view| match transaction {
+        Some(transaction) => Decision::from_transaction(evaluate_transaction(view, transaction)),
+        None => Ok(Outcome::Aborted.into()),
+    })
+}
+
+/// Evaluates `transaction` as an insert, unless its key has a verdict.
+pub(super) fn evaluate_keyed_insert(
+    view: &mut View<'_, '_>,
+    intent_id: IntentId,
+    transaction: &Transaction,
+) -> Result<Decision, Deferred> {
+    let (insert, key) = Insert::from_transaction(transaction).expect("a valid keyed insert has this form");
+    evaluate_once(view, key, Some(transaction), |view| evaluate_insert(view, intent_id, &insert))
+}
+
+/// Returns the first verdict of `key`, or else records the result of `evaluate` as that, with the hash of `transaction`.
+fn evaluate_once(
+    view: &mut View<'_, '_>,
+    key: &str,
+    transaction: Option<&Transaction>,
+    evaluate: impl FnOnce(&mut View<'_, '_>) -> Result<Decision, Deferred>,
+) -> Result<Decision, Deferred> {
     let state_key = create_state_key(key);
     let payload_hash = transaction.map(|transaction| view.get_payload_hash(transaction));
     if let Some(record) = get_key_record(view, &state_key)? {
@@ -44,10 +69,7 @@ pub(super) fn evaluate_with_key(
         let outcome = verdict.to_verdict(None).outcome;
         return Ok(Decision { first_verdict: Some(verdict), ..outcome.into() });
     }
-    let mut decision = match transaction {
-        Some(transaction) => Decision::from_transaction(evaluate_transaction(view, transaction))?,
-        None => Outcome::Aborted.into(),
-    };
+    let mut decision = evaluate(view)?;
     if !(is_planted(PlantedBug::ForgetRejection) && matches!(decision.outcome, Outcome::Rejected(_))) {
         record_verdict(view, state_key, payload_hash, &mut decision);
     }

@@ -434,6 +434,7 @@ fn evaluate_intent(view: &mut View<'_, '_>, intent: &Intent) -> Result<Decision,
             None => Decision::from_transaction(transaction::evaluate_transaction(view, transaction)),
         },
         Operation::Attempt(transaction) => idempotency::evaluate_attempt(view, transaction),
+        Operation::KeyedInsert(transaction) => idempotency::evaluate_keyed_insert(view, intent.id, transaction),
         Operation::Insert(insert) => insert::evaluate_insert(view, intent.id, insert),
         Operation::CreateTable { name, options } => Decision::from_result(schema::create_table(view, name, *options)),
         Operation::CreateIndex { table, name, paths, is_unique } => {
@@ -472,7 +473,7 @@ fn request_rows(view: &mut View<'_, '_>, operation: &Operation) {
                 _ = view.get_row(&table.create_row_key(&insert.key), need);
             }
         }
-        Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
+        Operation::Transaction(transaction) | Operation::Attempt(transaction) | Operation::KeyedInsert(transaction) => {
             transaction::request_transaction_rows(view, transaction);
             if let Some(key) = &transaction.idempotency_key {
                 _ = view.get(&idempotency::create_state_key(key));

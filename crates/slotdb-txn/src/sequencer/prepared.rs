@@ -284,7 +284,7 @@ fn get_preparable_mutations(submission: &Submission) -> Option<&[Mutation]> {
     match &submission.intent.operation {
         _ if !submission.unfolded.is_empty() => None,
         Operation::Insert(_) => Some(&[]),
-        Operation::Transaction(transaction) => {
+        Operation::Transaction(transaction) | Operation::KeyedInsert(transaction) => {
             let has_only_row_checks = transaction.checks.iter().all(|check| matches!(check, Check::Row { .. }));
             (has_only_row_checks && !transaction.has_unnamed_rows()).then_some(&transaction.mutations)
         }

@@ -92,7 +92,7 @@ impl<'a> ProbeGroup<'a> {
     pub fn add_submission(&mut self, (submission, separated): ForwardedSubmission<'a>) {
         match &submission.intent.operation {
             Operation::Insert(insert) => self.add_rows([(&*insert.table, &insert.key.as_bytes()[..])]),
-            Operation::Transaction(transaction)
+            Operation::Transaction(transaction) | Operation::KeyedInsert(transaction)
                 if transaction.mutations.len() <= MAX_PROBED_MUTATIONS && !transaction.has_unnamed_rows() =>
             {
                 let mutations = transaction.mutations.iter();

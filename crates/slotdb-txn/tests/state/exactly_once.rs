@@ -81,6 +81,39 @@ fn an_idempotency_key_keeps_a_rejection_and_refuses_another_payload() {
 }
 
 #[test]
+fn a_keyed_insert_has_the_rules_of_an_insert_and_keeps_its_first_verdict() {
+    let mut database = TestDatabase::new();
+    let create_keyed = |table: &str, text: &str, key: &str| create_insert(table, 1, text).into_transaction(key.into());
+    let create_keyed_insert = |table, text, key| Operation::KeyedInsert(create_keyed(table, text, key));
+    let delete_row =
+        |table: &str| write_rows([Mutation { table: table.into(), ..mutate_seat(1, MutationKind::Delete) }]);
+
+    let first = database.execute(create_keyed_insert("orders", "1", "first"));
+    database.commit(create_keyed_insert("orders", "1", "identical"));
+    let different = database.execute(create_keyed_insert("orders", "2", "different"));
+    assert_eq!(database.execute(create_keyed_insert("orders", "2", "different")), different);
+    assert_eq!(
+        (expect_rejection(different).reason, database.state.get_conflict_count()),
+        (FailureReason::RowExists, 1)
+    );
+    database.commit(delete_row("orders"));
+    database.flush_to_checkpoint();
+    assert_eq!(database.execute(create_keyed_insert("orders", "1", "first")), first);
+    expect_rejection(database.execute(create_keyed_insert("orders", "1", "late")));
+    assert_invalid(database.execute(create_keyed_insert("orders", "3", "first")), "with a different transaction");
+    assert_eq!((database.get_text("orders", 1), database.state.get_conflict_count()), (None, 2));
+
+    // Before cluster version 6, the same request was a `create`. An ordinary table has no tombstone to stop its repeat.
+    let first = database.execute(Operation::Transaction(create_keyed("seats", "1", "before the raise")));
+    database.commit(delete_row("seats"));
+    assert_eq!(database.execute(create_keyed_insert("seats", "1", "before the raise")), first);
+    assert_eq!(database.get_text("seats", 1), None);
+
+    let unkeyed = Transaction { idempotency_key: None, ..create_keyed("seats", "1", "") };
+    assert!(Operation::KeyedInsert(unkeyed).validate().is_err());
+}
+
+#[test]
 fn resolving_an_unused_key_aborts_it() {
     let mut database = TestDatabase::new();
     let verdict = database.execute(Operation::ResolveKey("key".into()));

@@ -2,6 +2,7 @@
 
 use futures::FutureExt;
 use slotdb_client::{Reply, Request};
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::model::{Insert, Operation};
 
 use super::{Database, create_mismatch_error};
@@ -67,6 +68,15 @@ impl Database {
         let insert = Insert { table: table.into(), table_id: None, key: key.into(), value: value.into() };
         let receipt = self.submit(Operation::Insert(insert)).await.into_receipt()?;
         Ok(InsertReceipt { verdict: receipt.verdict.map(Verdict::check_valid).transpose()? })
+    }
+
+    /// As [`Self::insert`] on the route `Log`, unless `idempotency_key` has a verdict. The nodes of an earlier
+    /// `cluster_version` than 6 cannot decode that operation, so it is then a `create`.
+    #[doc(hidden)]
+    pub async fn insert_once(&self, insert: Insert, idempotency_key: String, cluster_version: u32) -> Result<Verdict> {
+        let is_supported = cluster_version >= ClusterVersion::V6.to_number();
+        let create_operation = if is_supported { Operation::KeyedInsert } else { Operation::Transaction };
+        self.commit_operation(create_operation(insert.into_transaction(idempotency_key))).await
     }
 
     /// The final verdict of the id in an [`crate::Error::OutcomeUnknown`]: its own, or else
