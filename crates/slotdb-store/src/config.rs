@@ -23,8 +23,11 @@ pub struct StorageConfig {
 
 impl StorageConfig {
     pub(crate) fn get_job_config(&self) -> JobConfig {
-        self.job_bytes
-            .map_or_else(JobConfig::default, |bytes| JobConfig { flush_bytes: bytes as usize, max_sent_percent: 100 })
+        self.job_bytes.map_or_else(JobConfig::default, |bytes| JobConfig {
+            flush_bytes: bytes as usize,
+            max_sent_percent: 100,
+            ..JobConfig::default()
+        })
     }
 
     pub(crate) fn get_tree_config(&self) -> TreeConfig {

@@ -33,6 +33,8 @@ pub(crate) struct FlushQueue {
     pub mailbox: Arc<LayerMailbox>,
     /// In log order. Their ranges do not overlap.
     jobs: Vec<QueuedJob>,
+    /// See [`JobConfig::max_parallel_state_bytes`].
+    is_memory_low: bool,
 }
 
 /// Passes a node's sealed layers to a checkpoint that is being written, which starts their jobs.
@@ -79,7 +81,7 @@ impl LayerMailbox {
 
 impl FlushQueue {
     pub fn new(config: JobConfig, pool: Arc<JobPool>) -> Self {
-        Self { config, pool, mailbox: Arc::default(), jobs: Vec::new() }
+        Self { config, pool, mailbox: Arc::default(), jobs: Vec::new(), is_memory_low: false }
     }
 
     /// Starts the jobs that `layers` need, and selects the ranges of the checkpoint after `parent`, with at most
@@ -98,9 +100,11 @@ impl FlushQueue {
             return Ok(None);
         }
         self.discard_obsolete_jobs(parent, layers);
+        self.measure_memory(layers);
         let first_range = self.select_range(parent_head.position, layers);
         // Otherwise this node would transfer all values while it keeps up, and hold them in memory beside those of its jobs.
-        let is_job = self.is_large(first_range) && self.is_cheap_to_send(first_range);
+        // A job also needs a slot, so no other flush runs beside it while memory is low.
+        let is_job = self.is_large(first_range) && (self.is_cheap_to_send(first_range) || self.is_memory_low);
         let own_layers = if is_job { &[] } else { first_range };
         let own_batches = collect_batches(own_layers, parent_head)?;
         let mut end = own_layers.last().map_or(parent_head, |layer| layer.get_cursor().head);
@@ -165,17 +169,23 @@ impl FlushQueue {
     /// The layers of the range at `start`, which `layers` continue. Empty if a job starts there.
     fn select_range<'a>(&self, start: Position, layers: &'a [Arc<SealedLayer>]) -> &'a [Arc<SealedLayer>] {
         let next_job_start = self.jobs.iter().map(|job| job.start).find(|job_start| *job_start >= start);
-        let mut total_bytes = 0;
+        let (mut total_bytes, max_bytes) = (0, self.config.flush_bytes / if self.is_memory_low { 2 } else { 1 });
         let included = layers.iter().enumerate().take_while(|(index, layer)| {
             total_bytes += get_flush_bytes(layer);
             next_job_start.is_none_or(|job_start| layer.get_cursor().head.position <= job_start)
-                && (*index == 0 || total_bytes <= self.config.flush_bytes)
+                && (*index == 0 || total_bytes <= max_bytes)
         });
         &layers[..included.count()]
     }
 
     fn is_large(&self, range: &[Arc<SealedLayer>]) -> bool {
         range.iter().map(get_flush_bytes).sum::<usize>() >= self.config.flush_bytes / MIN_JOB_DIVISOR
+    }
+
+    fn measure_memory(&mut self, layers: &[Arc<SealedLayer>]) {
+        let state_bytes: usize = layers.iter().map(|layer| layer.get_memory_bytes()).sum();
+        self.is_memory_low = state_bytes > self.config.max_parallel_state_bytes;
+        self.pool.slots.set_memory_low(self.is_memory_low);
     }
 
     fn is_cheap_to_send(&self, range: &[Arc<SealedLayer>]) -> bool {
@@ -192,6 +202,7 @@ impl FlushQueue {
         generation: CheckpointNumber,
         all_layers: &[Arc<SealedLayer>],
     ) -> Result<(), StorageError> {
+        self.measure_memory(all_layers);
         loop {
             let index = self.jobs.partition_point(|job| job.start < start.position);
             let layers = skip_layers(all_layers, start.position);

@@ -33,12 +33,15 @@ pub struct JobConfig {
     /// The nodes take turns at a flush if its batches, which the request carries, are at most this share of its bytes.
     /// Any other leaves this node only while that has no free slot, since sending it costs about half as much as running it.
     pub max_sent_percent: usize,
+    /// While the layers that wait for a checkpoint take more memory than this, each node runs one flush at a time,
+    /// of half the size.
+    pub max_parallel_state_bytes: usize,
 }
 
 impl Default for JobConfig {
     fn default() -> Self {
         // It bounds the memory of one flush, and the uploads that its failure discards. They take 40 s at 100 Mbit/s.
-        Self { flush_bytes: 256 << 20, max_sent_percent: 50 }
+        Self { flush_bytes: 256 << 20, max_sent_percent: 50, max_parallel_state_bytes: 1536 << 20 }
     }
 }
 

@@ -46,7 +46,7 @@ pub(crate) struct JobPool {
     /// For the flushes on this node.
     pub segments: LostValueReader<FlushLossPolicy>,
     network: Option<Arc<dyn JobNetwork>>,
-    slots: Slots,
+    pub(super) slots: Slots,
     job_count: AtomicU64,
     /// For each kind.
     recent_durations: Mutex<[VecDeque<Duration>; 2]>,

@@ -6,7 +6,7 @@ use std::task::{Poll, Waker};
 use futures::future::poll_fn;
 use parking_lot::Mutex;
 
-/// For each [`JobKind`]. A flush holds about twice its size in memory, and a merge up to 160 MB.
+/// For each [`JobKind`]. A flush holds up to four times its size in memory, and a merge up to 160 MB.
 pub(super) const SLOT_COUNTS: [usize; 2] = [2, 6];
 /// Bounds the memory for nodes that have left.
 const MAX_RECENT_NODES: usize = 256;
@@ -32,6 +32,8 @@ struct State {
     recent_nodes: [VecDeque<Node>; 2],
     /// For each kind, by job number.
     waiters: [BTreeMap<u64, Waker>; 2],
+    /// While set, each node has one slot for flushes.
+    is_memory_low: bool,
 }
 
 /// Dropping it frees the slot.
@@ -61,13 +63,13 @@ impl Slots {
         let _waiter = Waiter { slots: self, kind, job_number };
         poll_fn(|context| {
             let nodes = list_nodes();
-            let State { used, recent_nodes, waiters } = &mut *self.0.lock();
+            let State { used, recent_nodes, waiters, is_memory_low } = &mut *self.0.lock();
+            let slot_count = if *is_memory_low && kind == JobKind::Flush { 1 } else { SLOT_COUNTS[kind as usize] };
             let (recent_nodes, waiters) = (&mut recent_nodes[kind as usize], &mut waiters[kind as usize]);
             waiters.insert(job_number, context.waker().clone());
             let is_oldest = waiters.keys().next() == Some(&job_number);
-            let has_free_slot = |node: &Node| {
-                used.iter().filter(|slot| slot.0 == *node && slot.1 == kind).count() < SLOT_COUNTS[kind as usize]
-            };
+            let has_free_slot =
+                |node: &Node| used.iter().filter(|slot| slot.0 == *node && slot.1 == kind).count() < slot_count;
             let count_jobs = |node: &Node| used.iter().filter(|slot| slot.0 == *node).count();
             let free_nodes = nodes.into_iter().filter(|(node, _)| is_oldest && has_free_slot(node));
             let get_order = |(node, penalty): &(Node, usize)| {
@@ -81,6 +83,11 @@ impl Slots {
             Poll::Ready(Slot { slots: self, kind, node })
         })
         .await
+    }
+
+    /// Every node holds the layers that wait for a checkpoint, so the checkpointer's size of them holds for all.
+    pub fn set_memory_low(&self, is_memory_low: bool) {
+        self.update_state(JobKind::Flush, |state| state.is_memory_low = is_memory_low);
     }
 
     fn update_state(&self, kind: JobKind, update: impl FnOnce(&mut State)) {
@@ -124,6 +131,17 @@ mod tests {
         let used: Vec<_> = std::iter::from_fn(|| acquire_slot(JobKind::Flush)).collect();
         assert_eq!(Vec::from_iter(used.iter().map(|slot| slot.node.is_some())), [false, false, true, true]);
         assert!(acquire_slot(JobKind::Merge).is_some(), "merges have their own slots");
+    }
+
+    #[test]
+    fn each_node_runs_one_flush_while_memory_is_low() {
+        let slots = Slots::default();
+        let acquire_slot = || slots.acquire_slot(JobKind::Flush, 0, list_nodes).now_or_never();
+        slots.set_memory_low(true);
+        let used: Vec<_> = std::iter::from_fn(acquire_slot).collect();
+        assert_eq!(Vec::from_iter(used.iter().map(|slot| slot.node.is_some())), [false, true]);
+        slots.set_memory_low(false);
+        assert!(acquire_slot().is_some());
     }
 
     #[test]

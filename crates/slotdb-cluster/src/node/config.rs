@@ -43,6 +43,9 @@ pub struct NodeTuning {
     /// Submissions are refused while more state than this waits for a checkpoint, and those above the base
     /// size class from three quarters of it.
     pub max_memory_state_bytes: usize,
+    /// Past this size, a node applies nothing more from the bucket until a checkpoint has freed memory. It exceeds what
+    /// a leader admits, so a node can serve that while checkpoints fail. A mirror's log has no such bound.
+    pub max_replayed_state_bytes: usize,
     /// Committed batches kept for followers that reconnect and for watches. Half of it is shared with the layers.
     pub backlog_bytes: usize,
     /// A node that is behind applies batches of about this total size between its other work.
@@ -98,6 +101,7 @@ impl Default for NodeTuning {
             layer_bytes: 64 << 20,
             layer_age: Duration::from_secs(5),
             max_memory_state_bytes: 2048 << 20,
+            max_replayed_state_bytes: 2304 << 20,
             backlog_bytes: 128 << 20,
             apply_step_bytes: 2 << 20,
             takeover_pass_slot_count: None,

@@ -287,6 +287,8 @@ impl Node {
         }
         let is_checkpointer = match &self.role {
             _ if let Some(follower) = &self.mirroring.follower => follower.is_checkpointer(instant),
+            // No leader may exist until a replay has ended.
+            _ if self.replica.is_replay_paused() => true,
             Role::Leader(leader) => leader.is_checkpointer(),
             Role::Follower(follower) => follower.is_checkpointer(),
             Role::Stopped => false,

@@ -11,11 +11,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_format::ids::Position;
-use slotdb_format::log::{Batch, LogCursor, LogHead, SealedBatch};
+use slotdb_format::log::{Batch, EpochMode, LogCursor, LogHead, SealedBatch};
 use slotdb_format::model::MutationResult;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_log::{LogError, LogReader};
-use slotdb_txn::{Checkpoint, LoadedRecords, State};
+use slotdb_txn::{Checkpoint, LoadedRecords, SealedLayer, State};
 
 use super::{NodeTuning, Output};
 use crate::node::effects::Effects;
@@ -157,7 +157,12 @@ impl Replica {
     }
 
     fn is_layer_full(&self) -> bool {
-        let growth = if self.needs_checkpoint() { MAX_LAYER_GROWTH } else { 1 };
+        let growth = match (self.needs_checkpoint(), self.current_at) {
+            (false, _) => 1,
+            // A flush takes whole layers, and those of the first replay may be flushed beside a full state.
+            (true, None) => MAX_LAYER_GROWTH / 2,
+            (true, Some(_)) => MAX_LAYER_GROWTH,
+        };
         self.state.get_unsealed_bytes() + self.state.get_unsealed_referenced_bytes()
             >= self.tuning.layer_bytes.saturating_mul(growth)
     }
@@ -178,6 +183,9 @@ impl Replica {
         self.apply_streamed();
         let mut applied_bytes = 0;
         self.is_replaying = loop {
+            if self.is_replay_paused() {
+                break true;
+            }
             if self.is_step_finished(applied_bytes) {
                 effects.wake_at(now);
                 break true;
@@ -193,6 +201,16 @@ impl Replica {
         };
         self.replay.start_jobs(&self.reader.tail, effects);
         self.reader.tail.get_seal().map_or(Ok(()), |(_, seal)| Err(LogError::Sealed(seal.clone())))
+    }
+
+    /// Whether the replay waits for a checkpoint of the sealed layers. It does not while only a later entry allows one:
+    /// the log up to an offered checkpoint, the end of a promotion, or the regional copy of zonal batches.
+    pub fn is_replay_paused(&self) -> bool {
+        self.is_memory_above(self.tuning.max_replayed_state_bytes)
+            && self.reader.tail.iter_committed().next().is_some()
+            && self.offered_checkpoint.is_none()
+            && self.get_cursor().get_role().mode != EpochMode::Promoting
+            && !self.list_regional_layers().is_empty()
     }
 
     /// Whether the last [`Self::apply_from_tail`] left batches in the tail. What a round of reading or a
@@ -404,9 +422,14 @@ impl Replica {
     }
 
     /// A layer waits until the regional log has its batches, so that the regional bucket alone is always a valid database.
-    fn request_checkpoint(&mut self, now: Instant, is_repeat: bool, effects: &mut Effects) {
+    fn list_regional_layers(&self) -> Vec<Arc<SealedLayer>> {
         let (mut layers, regional_position) = (self.state.get_sealed_layers(), self.get_regional_position());
         layers.retain(|layer| layer.get_cursor().head.position <= regional_position);
+        layers
+    }
+
+    fn request_checkpoint(&mut self, now: Instant, is_repeat: bool, effects: &mut Effects) {
+        let layers = self.list_regional_layers();
         let Some(end_position) = layers.last().map(|layer| layer.get_cursor().head.position) else { return };
         if end_position > self.requested_position || is_repeat {
             (self.checkpoint_requested_at, self.requested_position) = (now, end_position);

@@ -107,7 +107,7 @@ impl TestCluster {
         let network = Arc::new(TestNetwork { worker, behaviour, requests: Mutex::default(), clock: Arc::default() });
         database.checkpointer =
             Checkpointer::new(create_worker(&database.client, &own_counters), Some(network.clone()), RETENTION);
-        database.checkpointer.set_job_config(JobConfig { flush_bytes: 1, max_sent_percent });
+        database.checkpointer.set_job_config(JobConfig { flush_bytes: 1, max_sent_percent, ..JobConfig::default() });
         Self { database, network, own_counters, worker_counters }
     }
 

@@ -317,7 +317,11 @@ fn draw_engine_settings(random: &mut Random) -> EngineSettings {
             group_width: tree.merge_width,
         },
         // A seed logs up to 1 MB. As under a real node's memory limit, that backlog is no more jobs than a tree may have runs.
-        jobs: JobConfig { flush_bytes: (1 << 20) / tree.max_run_count * 2, max_sent_percent: 100 },
+        jobs: JobConfig {
+            flush_bytes: (1 << 20) / tree.max_run_count * 2,
+            max_sent_percent: 100,
+            ..JobConfig::default()
+        },
         tree,
         cache_bytes: random.choose(&[0, 8000, 1 << 20, 1 << 20]),
         is_warming: random.draw_bool(0.7),

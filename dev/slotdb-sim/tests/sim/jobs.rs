@@ -10,7 +10,9 @@ use slotdb_format::wire::NodeRole;
 use slotdb_sim::oracle::{CheckResult, Property};
 use slotdb_sim::process::ClientSettings;
 use slotdb_sim::simulation::{Fault, NodeFault, RunReport, Scenario, Simulation, Target, run_scenario};
-use slotdb_sim::workload::{ORDERS, create_mutation, create_schema, create_transaction, create_value};
+use slotdb_sim::workload::{
+    ORDERS, create_mutation, create_padded_seat, create_schema, create_transaction, create_value,
+};
 
 use crate::failover::SECOND;
 use crate::planted_bugs::assert_caught;
@@ -24,7 +26,7 @@ fn create_scenario(seed: u64) -> Scenario {
     for node in &mut scenario.nodes {
         node.tuning.layer_age = Duration::from_millis(100);
         node.retention.default_ms = 1000;
-        node.engine.jobs = JobConfig { flush_bytes: 1, max_sent_percent: 100 };
+        node.engine.jobs = JobConfig { flush_bytes: 1, max_sent_percent: 100, ..JobConfig::default() };
         (node.engine.tree.table_bytes, node.engine.tree.block_bytes) = (1500, 300);
     }
     let create_client = |index| ClientSettings { max_interval_ms: 60, ..ClientSettings::new_pinned(index) };
@@ -166,4 +168,38 @@ fn measure_backlog_of_jobs(seed: u64) -> Duration {
 #[test]
 fn checkpoints_follow_each_other_while_finished_jobs_wait() {
     check_seeds(0..8, measure_backlog_of_jobs, |duration| *duration < 5 * SECOND);
+}
+
+/// All nodes restart on a log that is many times their limit, as the nodes of a promoted mirror can.
+#[test]
+fn replay_of_a_long_log_waits_for_checkpoints() {
+    const LIMIT_BYTES: usize = 200_000;
+    let measure_peak = |seed| {
+        let node_count = 1 + seed as usize % 3;
+        let mut scenario = Scenario::new_healthy(seed, node_count);
+        for tuning in scenario.nodes.iter_mut().map(|node| &mut node.tuning) {
+            (tuning.max_replayed_state_bytes, tuning.layer_bytes) = (LIMIT_BYTES, LIMIT_BYTES / 20);
+            (tuning.apply_step_bytes, tuning.segment_policy) = (LIMIT_BYTES / 20, None);
+        }
+        let mut simulation = Simulation::new(scenario);
+        simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("PUT tables")));
+        let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
+        simulation.run_scripts([leader_index], |_| vec![create_padded_seat(10_000); 200]).unwrap();
+        let measure_memory = |simulation: &Simulation| {
+            let statuses = (0..node_count).filter_map(|index| simulation.get_node_status(index));
+            statuses.map(|status| status.memory_state_bytes as usize).max().unwrap_or(0)
+        };
+        assert!(measure_memory(&simulation) > 8 * LIMIT_BYTES);
+        let kill = NodeFault::Kill { downtime: SECOND, closes_sockets: true };
+        simulation.inject_fault(Fault::Node(Target::AllNodes, kill));
+        simulation.inject_fault(Fault::ReconnectStore);
+        let peak_bytes = (0..3000).fold(0, |peak_bytes, _| {
+            simulation.run_for(SECOND / 100).unwrap();
+            measure_memory(&simulation).max(peak_bytes)
+        });
+        simulation.run_to_end().unwrap();
+        peak_bytes
+    };
+    check_seeds(0..6, measure_peak, |peak_bytes| *peak_bytes < 3 * LIMIT_BYTES);
 }
