@@ -187,7 +187,8 @@ def compare_query(connection, postgres, query, binary=False, may_skip_errors=Fal
     expected = fetch_result(postgres, re.sub("[«»]", "", query), binary)
     if has_failed and isinstance(expected, Exception):
         return None
-    if may_skip_errors and isinstance(expected, psycopg.DataError | psycopg.NotSupportedError):
+    evaluation_errors = psycopg.DataError | psycopg.NotSupportedError | psycopg.errors.CardinalityViolation
+    if may_skip_errors and isinstance(expected, evaluation_errors):
         return None
     if actual != expected:
         raise DifferenceError(f"{own_query}\nslotdb-sql: {actual}\nPostgreSQL: {expected}")

@@ -20,8 +20,8 @@ FEATURE_SETS = [
     *[set()] * 6,
     {"subquery", "join", "same name", "table", "ungrouped"},
     {"subquery", "group", "rollup", "table"},
-    {"subquery", "correlated table", "limit", "ungrouped"},
-    {"chain", "group", "join", "bare key"},
+    {"subquery", "exists", "correlated table", "inner join", "limit", "ungrouped"},
+    {"chain", "with query", "distinct"},
     {"group", "join", "derived table", "bare key"},
     {"group", "repeated key", "having", "bare key"},
     {"join", "using", "sort key", "ungrouped"},
@@ -111,7 +111,7 @@ class StructureGenerator:
                 f"count({distinct}{argument}){condition}{window}",
                 *[f"(sum({distinct}{argument}){condition}{window})::bigint"] * 2,
                 f"{self.choose(['min', 'max'])}({argument}){condition}{window}",
-                f"max(6 / {divisor}) FILTER (WHERE {divisor} <> 0){window}",
+                *[f"max(6 / {divisor}) FILTER (WHERE {divisor} <> 0){window}"] * ("::" not in divisor),
             ]
         )
 
@@ -140,19 +140,20 @@ class StructureGenerator:
             first, second = self.random.sample([operand, other], 2)
             return f"({first} {self.choose(COMPARISONS)} {second})"
 
-        constants = [self.create_constant(sql_type) for _ in range(2)]
+        constants, may_divide = [self.create_constant(sql_type) for _ in range(2)], "::" not in operand
         return self.choose(
             [
                 *[compare_operand(constants[0])] * 3,
                 f"({compare_operand(constants[0])} AND {compare_operand(self.choose(constants))})",
                 compare_operand(self.choose_value(scope.values, sql_type)),
+                *[f"({operand} = 0 OR 6 / {operand} > 2)"] * (sql_type == "bigint" and may_divide),
                 f"({operand} IS {self.choose(['', 'NOT ', 'NOT '])}NULL)",
                 f"({operand} {self.choose(['', 'NOT '])}IN ({', '.join(constants)}))",
             ]
         )
 
     def create_subquery_test(self, scope, sql_type, depth, may_test_membership):
-        negation, draw = self.choose(["", "", "NOT "]), self.random.random()
+        negation, draw = self.choose(["", "", "NOT "]), 1 if self.draw(0, "exists") else self.random.random()
         operand = self.create_expression(scope, sql_type)
         if draw < 0.25:
             return f"({operand} {self.choose(COMPARISONS)} {self.create_scalar_subquery(scope, sql_type, depth)})"
@@ -183,13 +184,13 @@ class StructureGenerator:
         self.random.shuffle(operands)
         return f"({operands[0]} {self.choose([*JOIN_COMPARISONS, *comparisons])} {operands[1]})"
 
-    def create_table(self, scope, alias, depth):
+    def create_table(self, scope, alias, depth, is_first):
         """Returns the text for FROM, and the names of the columns."""
-        if scope.with_queries and self.draw(0.5):
+        if scope.with_queries and self.draw(0.5, "with query"):
             table, names = self.choose(scope.with_queries)
             return f"{table} {alias}", names
         if depth > 0 and scope.outer_values and self.draw(0, "correlated table"):
-            inner_scope = replace(scope, outer_values=scope.outer_values * self.choose([0, 1]))
+            inner_scope = replace(scope, outer_values=scope.outer_values * (self.draw(0.8) == is_first))
             return f"({self.create_query(inner_scope, ['id', 'n'], depth - 1)}) {alias}", ["id", "n"]
         if self.draw(0, "table") or not self.draw(0.55 * (depth > 0), "derived table" if depth > 0 else None):
             return f"{self.choose(list(TABLES))} {alias}", list(TYPES)
@@ -205,7 +206,7 @@ class StructureGenerator:
         aliases = self.random.sample(ALIASES, self.choose([2, 2, 3]) if self.draw(0.5, join_feature) else 1)
         text, values, unqualified_names, links = "", [], [], []
         for alias in aliases:
-            table, names = self.create_table(scope, alias, depth)
+            table, names = self.create_table(scope, alias, depth, is_first=not text)
             table_values = [(f"{alias}.{name}", TYPES[name]) for name in names]
             common_names = [name for name in names if unqualified_names.count(name) == 1]
             if not text:
@@ -218,7 +219,7 @@ class StructureGenerator:
                 text += f" {',' if alias == aliases[-1] else 'CROSS JOIN'} {table}"
                 links.append(self.create_link(values, table_values))
             else:
-                kind = self.choose(JOINS)
+                kind = "JOIN" if self.draw(0, "inner join") else self.choose(JOINS)
                 # PostgreSQL needs an equality for a full join.
                 equalities = ["="] * 1000 * (kind == "FULL JOIN")
                 terms = [self.create_link(values, table_values, equalities) for _ in range(self.choose([1, 1, 2]))]
@@ -276,7 +277,7 @@ class StructureGenerator:
         keys = []
         if self.draw(0.4, "group") and not self.draw(0, "ungrouped"):
             key_types = [self.choose_type() for _ in range(self.choose([0, 1, 1, 2, 2, 3]) or is_plain)]
-            keys = [(self.create_expression(scope, sql_type), sql_type) for sql_type in key_types]
+            keys = [(self.create_expression(scope, sql_type, depth), sql_type) for sql_type in key_types]
             if self.draw(0, "bare key"):
                 keys = [(self.choose_value(scope.values, sql_type), sql_type) for sql_type in key_types]
             keys = [key for key in keys if "::" not in key[0] or "(" in key[0]]
@@ -290,12 +291,14 @@ class StructureGenerator:
             texts = [positions[items.index(text)] if text in items and self.draw(0.3) else text for text in texts]
             if self.draw(0.03 if is_plain else 0.2, "rollup"):
                 start = self.choose([0, 0, len(texts) - 1])
-                texts[start:] = [f"ROLLUP ({', '.join(texts[start:])})"]
+                # The parser takes the first parenthesis of a key for that of a list, also before SELECT.
+                levels = [f"({text})" if text.startswith("(") else text for text in texts[start:]]
+                texts[start:] = [f"ROLLUP ({', '.join(levels)})"]
             clauses += f" GROUP BY {', '.join(texts)}"
         if scope.ungrouped_values is not None and self.draw(0.3, "having"):
             clauses += f" HAVING {self.create_condition(scope, depth * self.draw(0.3))}"
         distinct = "DISTINCT " * self.draw(0.2, "distinct")
-        has_limit = not is_plain and self.draw(0.15, "limit")
+        has_limit = not is_plain and self.draw(0.15, None if is_statement else "limit")
         sort_keys = [self.choose(names)] * self.draw(0.3)
         if not distinct and self.draw(0.5):
             sort_keys.insert(0, self.create_expression(scope, self.choose_type()))
@@ -315,16 +318,19 @@ class StructureGenerator:
         return f"SELECT {distinct}{', '.join(outputs)} {clauses}"
 
     def create_chain(self):
-        """Each query reads the one before it, so what a planner infers about one's keys reaches the next."""
-        scope, definitions = Scope(), []
-        for index in range(self.choose([2, 2, 3])):
-            names = self.random.sample(NAMES["bigint"], 3 if index else self.choose([1, 2]))
-            definitions.append(f"step{index} AS ({self.create_select(scope, names, 0, is_statement=False)})")
-            scope = Scope(with_queries=((f"step{index}", names),))
-        keys = self.random.sample(names, self.choose([1, 2]))
-        columns, source = ", ".join(keys), f"FROM step{index}"
-        query = self.choose([f"DISTINCT {columns} {source}", f"{keys[0]}, count(*) {source} GROUP BY {columns}"])
-        return f"WITH {', '.join(definitions)} SELECT {query} ORDER BY 1{', 2' * (',' in query)}"
+        """Each query groups a join of the one before it, so what a planner infers about keys reaches the next."""
+        table, names = self.choose(list(TABLES)), NAMES["bigint"]
+        key = self.choose(names)
+        definitions = [f"step0 AS (SELECT {key} AS id, count(*) AS n, max(m) AS m FROM {table} GROUP BY {key})"]
+        for index in range(self.choose([1, 1, 2])):
+            left, right = ([(f"{alias}.{name}", "bigint") for name in names] for alias in "ab")
+            source = f"step{index} a {self.choose(JOINS[:-1])} {table} b ON {self.create_link(left, right)}"
+            first, second = self.choose(["a.id", "a.id", "a.n"]), self.choose(left + right)[0]
+            items = f"{first} AS id, {second} AS n, {self.create_aggregate(tuple(left + right), 'bigint')} AS m"
+            definitions.append(f"step{index + 1} AS (SELECT {items} FROM {source} GROUP BY {first}, {second})")
+        scope = Scope(with_queries=((f"step{len(definitions) - 1}", names),))
+        query = self.create_select(scope, self.random.sample(names, self.choose([1, 2])), 0, is_statement=True)
+        return f"WITH {', '.join(definitions)} {query}"
 
     def create_statement(self):
         self.features = self.choose(FEATURE_SETS)

@@ -78,6 +78,7 @@ def test_a_query_has_the_same_rows(fetch_rows, postgres, query):
         "SELECT format_type(1043, 14) FROM pg_class",
         "SELECT rolname FROM pg_roles",
         "SELECT array_agg(polname) FROM pg_policy",
+        "WITH pg_policy AS (SELECT 1 AS n) SELECT n + 1 FROM pg_policy",
         "SELECT (SELECT count(*) FROM audits) FROM pg_class",
     ],
 )

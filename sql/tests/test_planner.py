@@ -11,6 +11,7 @@ TOTALS = """WITH buyers AS (SELECT customer FROM purchases GROUP BY customer), t
             SELECT b.customer, p.event, sum(p.id) AS cents FROM buyers b JOIN purchases p ON p.customer = b.customer
             GROUP BY b.customer, p.event)"""
 TWO_IDS = "FROM shows s JOIN purchases q ON q.event = s.event WHERE s.id = p.event AND q.id = p.seats"
+SHOW_COUNT = "(SELECT count(*) FROM shows s WHERE s.id = p.event)"
 SAME_COUPON = "FROM purchases p JOIN shows s ON p.coupon IS NOT DISTINCT FROM s.coupon"
 
 QUERIES = {
@@ -34,6 +35,12 @@ QUERIES = {
     "peers after a grouped join": f"{TOTALS} SELECT customer, sum(cents) OVER (ORDER BY customer) FROM totals",
     "repeated key": "SELECT event FROM purchases GROUP BY 1, event HAVING count(*) > 1",
     "repeated key in ROLLUP": "SELECT event, seats, count(*) FROM purchases GROUP BY event, ROLLUP (2, event)",
+    "subquery in a key": """SELECT id > (SELECT avg(id) FROM shows), count(*) FROM purchases
+        GROUP BY id, ROLLUP (id > (SELECT avg(id) FROM shows))""",
+    "correlated key": f"SELECT {SHOW_COUNT} AS c, sum({SHOW_COUNT}) FROM purchases p GROUP BY c, {SHOW_COUNT}",
+    "repeated correlated subquery": f"""SELECT {SHOW_COUNT}, max({SHOW_COUNT}), rank() OVER (ORDER BY {SHOW_COUNT})
+        FROM purchases p GROUP BY event HAVING {SHOW_COUNT} > 0""",
+    "NULL beside a sort": "(SELECT NULL, id FROM shows ORDER BY id LIMIT 1) UNION ALL SELECT 1, 2",
     "null-safe join beside a join": f"SELECT p.id, s.id, t.id {SAME_COUPON} JOIN shows t ON t.customer = p.customer",
     "null-safe join beside WHERE": f"SELECT p.id, s.id {SAME_COUPON} WHERE p.customer = s.customer",
     "two series": "SELECT (SELECT sum(s) FROM generate_series(1, 5) s), (SELECT sum(s) FROM generate_series(1, 9) s)",
@@ -44,6 +51,8 @@ QUERIES = {
     "FILTER with GROUP BY": "SELECT max(6 / seats) FILTER (WHERE seats > 0) FROM purchases GROUP BY customer",
     "FILTER in a window": "SELECT max(6 / seats) FILTER (WHERE seats > 0) OVER (ORDER BY id) FROM purchases",
     "guarded quotient": "SELECT id FROM purchases WHERE seats <> 0 AND 6 / seats > 2",
+    "guarded quotient in OR": "SELECT id FROM purchases WHERE seats = 0 OR 6 / seats > 2",
+    "guarded quotient in CASE": "SELECT id, CASE WHEN seats <> 0 AND 6 / seats > 2 THEN 1 END FROM purchases",
     "mirrored equality": "SELECT id FROM purchases WHERE event = 1 AND 1 = event",
     "mirrored bound": "SELECT id FROM purchases WHERE event >= 1 AND 1 < event",
     "NULL bound": "SELECT id FROM purchases WHERE event > NULL AND event > 1",
@@ -71,6 +80,7 @@ def test_a_query_has_the_same_rows(fetch_rows, postgres, name):
         ("EXISTS (SELECT 1 FROM shows s WHERE s.id = p.id GROUP BY ROLLUP (s.coupon))", "ROLLUP in a correlated"),
         ("0 IN (SELECT count(*) FROM shows s WHERE s.id = p.id GROUP BY ROLLUP (s.coupon))", "ROLLUP in a correlated"),
         ("1 = (SELECT count(*) FROM shows s WHERE s.id < p.id)", "only with ="),
+        ("id IN (SELECT id + 1 FROM shows GROUP BY id, ROLLUP (id + 1::integer))", "exactly as in GROUP BY"),
         ("id IN (VALUES ((SELECT 1)))", "subquery in VALUES"),
     ],
 )

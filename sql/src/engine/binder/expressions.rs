@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Between, BinaryExpr, Case, Expr, Operator, binary
 
 use super::references::create_subquery;
 use super::{Binder, Scope};
-use crate::engine::rewrite::rewrite_plan;
+use crate::engine::rewrite::{rewrite_plan, short_circuit};
 use crate::error::{ErrorKind, Result};
 use crate::functions::{MAX_VALUE_BYTES, Operation, SqlType, refuse};
 use crate::limits::check_limits;
@@ -158,6 +158,6 @@ pub fn create_case(conditions: Vec<Expr>, mut results: Vec<Expr>) -> Expr {
     if conditions.is_empty() {
         return default;
     }
-    let branches = conditions.into_iter().map(Box::new).zip(results.into_iter().map(Box::new));
+    let branches = conditions.into_iter().map(short_circuit).map(Box::new).zip(results.into_iter().map(Box::new));
     Expr::Case(Case::new(None, branches.collect(), Some(Box::new(default))))
 }

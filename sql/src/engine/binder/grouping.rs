@@ -38,7 +38,14 @@ impl Binder<'_> {
         let mut key_values = keys.clone();
         self.join_subqueries(std::slice::from_mut(&mut input), key_values.iter_mut().chain(&mut calls))?;
         let scope = &Scope { schema: input.schema() };
-        let key_values = key_values.into_iter().map(|key| self.check_key(self.bind(key, scope)?, scope));
+        let key_values = self.bind_all(key_values, scope)?;
+        if set_lengths.len() > 1 {
+            values
+                .iter()
+                .chain(&condition)
+                .try_for_each(|value| self.check_spelling(value, &keys, &key_values, scope))?;
+        }
+        let key_values = key_values.into_iter().map(|key| self.check_key(key, scope));
         let key_values = key_values.collect::<Result<Vec<_>>>()?;
         if key_values[set_lengths[0]..].iter().any(|key| !key.any_column_refs()) {
             return refuse("a constant in ROLLUP is not supported");
@@ -69,6 +76,25 @@ impl Binder<'_> {
             )?
         };
         condition.into_iter().try_fold(plan, |plan, condition| self.bind_where(plan, condition))
+    }
+
+    /// PostgreSQL takes some spellings, such as `n + 1` and `n + 1::integer`, for one key, and others for two. That decides
+    /// where ROLLUP makes the value NULL, so a part of `value` that computes a key must be written as that key.
+    fn check_spelling(&self, value: &Expr, keys: &[Expr], bound_keys: &[Expr], scope: &Scope<'_>) -> Result<()> {
+        let copied_bytes = self.copied_bytes.get();
+        value.apply(|part| {
+            if keys.contains(part) || !part.any_column_refs() {
+                return Ok(TreeNodeRecursion::Jump);
+            }
+            // A part with an aggregate or a subquery fails here, and is no key.
+            let bound_part = self.bind(part.clone(), scope).ok().filter(|bound_part| bound_part.try_as_col().is_none());
+            self.copied_bytes.set(copied_bytes);
+            if bound_part.is_some_and(|bound_part| bound_keys.contains(&bound_part)) {
+                refuse::<()>("with ROLLUP, write a key exactly as in GROUP BY, with the same casts")?;
+            }
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        Ok(())
     }
 
     pub(super) fn bind_windows(&self, mut plan: LogicalPlan, values: &mut [Expr]) -> Result<LogicalPlan> {
@@ -122,6 +148,10 @@ impl Binder<'_> {
     }
 }
 
+pub fn is_literal(value: &Expr) -> bool {
+    matches!(value, Expr::Literal(..) | Expr::Placeholder(_))
+}
+
 /// Returns the keys, of which those of ROLLUP are the last. Each grouping set is a prefix of them, and has one of the
 /// returned lengths.
 fn list_group_keys(select: &Select) -> Result<(Vec<&ast::Expr>, Vec<usize>)> {
@@ -162,7 +192,7 @@ fn replace_keys(
     let result = value.transform_down(|part| {
         match &part {
             // Some functions take only a literal.
-            Expr::Literal(..) | Expr::Placeholder(_) => {}
+            _ if is_literal(&part) => {}
             _ if let Some(index) = keys.iter().position(|key| *key == part) => {
                 return Ok(Transformed::new(key_columns[index].clone().into(), true, TreeNodeRecursion::Jump));
             }

@@ -65,6 +65,8 @@ pub struct Binder<'a> {
     /// The size of the parameters and operands that were written more than once.
     copied_bytes: Cell<usize>,
     table_count: Cell<usize>,
+    /// The value of each correlated subquery that has been joined, by the name of its column.
+    joined_values: RefCell<HashMap<String, Expr>>,
 }
 
 /// A query whose select list is not projected yet, since its context decides which outputs it needs, and their types.
@@ -99,7 +101,7 @@ impl<'a> Binder<'a> {
         start_time: NaiveDateTime,
         unsupported_time_zone: Option<&'a str>,
     ) -> Self {
-        let (names, inferred_types, copied_bytes, table_count) = Default::default();
+        let (names, inferred_types, copied_bytes, table_count, joined_values) = Default::default();
         Self {
             state,
             tables,
@@ -110,6 +112,7 @@ impl<'a> Binder<'a> {
             inferred_types,
             copied_bytes,
             table_count,
+            joined_values,
         }
     }
 

@@ -1,12 +1,12 @@
 //! What the names of a query refer to, by PostgreSQL's rules.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use datafusion::arrow::datatypes::FieldRef;
 use datafusion::common::{Column, SchemaError, TableReference};
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::Expr;
-use datafusion::sql::sqlparser::ast::{Cte, Ident};
+use datafusion::sql::sqlparser::ast::{self, Cte, Ident};
 
 use crate::engine::{CATALOG_NAME, INFORMATION_SCHEMA, SCHEMA_NAME};
 use crate::error::{ErrorKind, Result, SqlError};
@@ -49,12 +49,14 @@ pub struct Namespace<'a> {
     pub columns: &'a [NamedColumn],
     /// Each with whether it has been used.
     pub with_queries: &'a [(&'a Cte, Cell<bool>)],
+    /// The subqueries of the select list and of the clauses after WHERE. Equal ones get one plan, so they are equal keys.
+    pub subqueries: Option<&'a RefCell<Vec<(ast::Expr, Expr)>>>,
     pub outer: Option<&'a Namespace<'a>>,
 }
 
 impl<'a> Namespace<'a> {
     pub fn create_inner(&'a self, columns: &'a [NamedColumn]) -> Self {
-        Self { columns, with_queries: &[], outer: Some(self) }
+        Self { columns, outer: Some(self), ..Self::default() }
     }
 
     fn list_levels(&self) -> impl Iterator<Item = &Self> {

@@ -29,7 +29,7 @@ impl Binder<'_> {
         if let Some((table, _)) = with_queries.iter().find(|(table, _)| !names.insert(&table.alias.name.value)) {
             return Err(ErrorKind::Planning.with_message(format!("WITH has the name {} twice", table.alias.name)));
         }
-        let namespace = &Namespace { columns: &[], with_queries: &with_queries, outer: Some(outer) };
+        let namespace = &Namespace { with_queries: &with_queries, ..outer.create_inner(&[]) };
         let order = match query.order_by.as_ref().map(|order| &order.kind) {
             Some(OrderByKind::Expressions(keys)) => &keys[..],
             _ => &[],

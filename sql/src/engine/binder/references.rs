@@ -29,6 +29,20 @@ use crate::limits::check_limits;
 
 impl Binder<'_> {
     pub(super) fn resolve(&self, syntax: &ast::Expr, namespace: &Namespace<'_>) -> Result<Expr> {
+        let is_subquery =
+            matches!(syntax, ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } | ast::Expr::Subquery(_));
+        let Some(subqueries) = namespace.subqueries.filter(|_| is_subquery) else {
+            return self.convert_syntax(syntax, namespace);
+        };
+        if let Some((_, subquery)) = subqueries.borrow().iter().find(|(other, _)| other == syntax) {
+            return self.copy_operand(subquery);
+        }
+        let subquery = self.convert_syntax(syntax, namespace)?;
+        subqueries.borrow_mut().push((syntax.clone(), subquery.clone()));
+        Ok(subquery)
+    }
+
+    fn convert_syntax(&self, syntax: &ast::Expr, namespace: &Namespace<'_>) -> Result<Expr> {
         use ast::Expr as Syntax;
         check_limits()?;
         let resolve = |operand: &Syntax| self.resolve(operand, namespace);

@@ -1,9 +1,12 @@
 //! One SELECT, in the order in which its clauses apply.
 
+use std::cell::RefCell;
+
 use datafusion::functions_aggregate::expr_fn::first_value;
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
 use datafusion::sql::sqlparser::ast::{Distinct, OrderByExpr, Select, SelectItem, SelectItemQualifiedWildcardKind};
 
+use super::grouping::is_literal;
 use super::names::{Label, NamedColumn, Namespace, create_missing_table_error, get_table_name};
 use super::references::create_sort_key;
 use super::row_ids::append_row_ids;
@@ -25,6 +28,8 @@ impl Binder<'_> {
         if let Some(condition) = &select.selection {
             plan = self.bind_where(plan, self.resolve(condition, namespace)?)?;
         }
+        let subqueries = RefCell::default();
+        let namespace = &Namespace { subqueries: Some(&subqueries), ..*namespace };
         // The outputs come first in `values`, and then the keys that are not among them.
         let (labels, mut values) = self.resolve_items(&select.projection, namespace)?;
         let mut add_key = |key| {
@@ -46,10 +51,20 @@ impl Binder<'_> {
         if order.is_empty() && matches!(select.distinct, None | Some(Distinct::All)) {
             return Ok(Selection { plan, outputs: values, labels });
         }
+        // A literal that is not a key stays, since a set operation can still decide its type.
+        let is_key = |index| {
+            select.distinct == Some(Distinct::Distinct)
+                || sort_indexes.contains(&index)
+                || distinct_indexes.contains(&index)
+        };
+        let computed_values =
+            values.iter_mut().enumerate().filter(|(index, value)| is_key(*index) || !is_literal(value));
+        let computed_values = Vec::from_iter(computed_values.map(|(_, value)| value));
         let scope = &Scope { schema: plan.schema() };
-        let typed_values = values.drain(..).map(|value| self.resolve_literal(value, scope));
+        let typed_values = computed_values.iter().map(|value| self.resolve_literal(Expr::clone(value), scope));
         let typed_values = typed_values.collect::<Result<Vec<_>>>()?;
-        values.extend(self.names.append_columns(&mut plan, typed_values)?.into_iter().map(Expr::Column));
+        let value_columns = self.names.append_columns(&mut plan, typed_values)?;
+        computed_values.into_iter().zip(value_columns).for_each(|(value, column)| *value = column.into());
         let mut sort_keys = Vec::from_iter(
             sort_indexes.iter().zip(order).map(|(index, key)| create_sort_key(values[*index].clone(), key)),
         );
@@ -122,7 +137,7 @@ impl Binder<'_> {
         Ok(outputs.into_iter().unzip())
     }
 
-    /// DISTINCT ON. Replaces each of `outputs`, which are columns of `input`, with a column of the result.
+    /// DISTINCT ON. Replaces each of `outputs`, which are literals or columns of `input`, with a column of the result.
     fn select_first_rows(
         &self,
         mut input: LogicalPlan,
@@ -134,7 +149,9 @@ impl Binder<'_> {
         // Each column has an aggregate of its own, and all of them must choose the same one of tied rows.
         order.push(append_row_ids(&mut input, &self.names)?.sort(true, false));
         let mut calls = Vec::new();
-        for value in remove_duplicates(outputs.to_vec()).into_iter().filter(|value| !keys.contains(value)) {
+        for value in
+            remove_duplicates(outputs.to_vec()).into_iter().filter(|value| !keys.contains(value) && !is_literal(value))
+        {
             let column = self.names.create_column("first");
             outputs.iter_mut().filter(|output| **output == value).for_each(|output| *output = column.clone().into());
             calls.push(first_value(value, order.clone()).alias(column.name));

@@ -111,7 +111,7 @@ impl Binder<'_> {
                     self.rename_mark(input, join)?
                 }
                 Expr::ScalarSubquery(subquery) if !subquery.outer_ref_columns.is_empty() => {
-                    mark_as_bound(self.join_value(choose_input(inputs, &subquery, None)?, subquery)?)
+                    mark_as_bound(self.join_value_once(choose_input(inputs, &subquery, None)?, subquery)?)
                 }
                 part => part,
             }))
@@ -151,6 +151,22 @@ impl Binder<'_> {
         columns.push(Expr::from(Column::new_unqualified(MARK_NAME)).alias(&mark.name));
         *output = create_projection(LogicalPlan::Join(join), columns)?;
         Ok(mark.into())
+    }
+
+    /// A second join of one plan would repeat the names of its columns.
+    fn join_value_once(&self, input: &mut LogicalPlan, subquery: Subquery) -> Result<Expr> {
+        let mut joined_values = self.joined_values.borrow_mut();
+        let name = subquery.subquery.schema().field(0).name().clone();
+        match joined_values.get(&name) {
+            Some(value) if value.any_column_refs() && has_all_columns(input.schema(), value) => {
+                self.copy_operand(value)
+            }
+            _ => {
+                let value = self.join_value(input, subquery)?;
+                joined_values.insert(name, value.clone());
+                Ok(value)
+            }
+        }
     }
 
     /// Joins `input` to `subquery` without changing its rows, and returns the subquery's value for each of them.

@@ -8,6 +8,7 @@ mod terms;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, try_cast};
+pub use terms::short_circuit;
 
 use super::operators::ColumnNames;
 use crate::error::Result;

@@ -2,7 +2,7 @@
 
 use datafusion::common::Column;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::logical_expr::utils::{conjunction, split_binary, split_conjunction};
+use datafusion::logical_expr::utils::{conjunction, split_binary, split_binary_owned, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, Operator, lit};
 
 use crate::engine::operators::{remove_duplicates, replace_columns};
@@ -28,17 +28,36 @@ fn may_fail(term: &Expr) -> bool {
     term.exists(|part| Ok(matches!(part, Expr::ScalarFunction(_)))).expect("the closure returns no error")
 }
 
-/// A term that can fail is evaluated only for the rows that pass the terms before it, and those that cannot fail.
-/// DataFusion's AND would evaluate the quotient of `n <> 0 AND 10 / n > 1` for every row.
+/// Evaluates the terms that cannot fail first.
 pub fn combine_terms(terms: Vec<Expr>) -> Option<Expr> {
     let (fallible_terms, other_terms): (Vec<_>, Vec<_>) = remove_duplicates(terms).into_iter().partition(may_fail);
-    let mut stages = Vec::from_iter(conjunction(other_terms).into_iter().chain(fallible_terms));
-    let last_stage = stages.pop()?;
-    if stages.is_empty() {
-        return Some(last_stage);
+    let stages =
+        Vec::from_iter(conjunction(other_terms).into_iter().chain(fallible_terms.into_iter().map(short_circuit)));
+    chain_operands(stages, Operator::And)
+}
+
+/// Returns a condition that is true for the same rows, and evaluates an operand of AND or OR only for the rows that
+/// those before it leave undecided. DataFusion would evaluate the quotient of `n <> 0 AND 10 / n > 1` for every row.
+pub fn short_circuit(condition: Expr) -> Expr {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { op: operator @ (Operator::And | Operator::Or), .. }) if may_fail(&condition) => {
+            let operands = split_binary_owned(condition, operator).into_iter().map(short_circuit).collect();
+            chain_operands(operands, operator).expect("it has two operands")
+        }
+        condition => condition,
     }
-    let branches = stages.into_iter().map(|stage| (Box::new(stage.is_not_true()), Box::new(lit(false))));
-    Some(Expr::Case(Case::new(None, branches.collect(), Some(Box::new(last_stage)))))
+}
+
+fn chain_operands(mut operands: Vec<Expr>, operator: Operator) -> Option<Expr> {
+    let last_operand = operands.pop()?;
+    if operands.is_empty() {
+        return Some(last_operand);
+    }
+    let branches = operands.into_iter().map(|operand| match operator {
+        Operator::Or => (Box::new(operand), Box::new(lit(true))),
+        _ => (Box::new(operand.is_not_true()), Box::new(lit(false))),
+    });
+    Some(Expr::Case(Case::new(None, branches.collect(), Some(Box::new(last_operand)))))
 }
 
 /// The terms for rows that match all of `terms`: `a = b` and `a > 1` imply `b > 1`, which can limit the scan of `b`.

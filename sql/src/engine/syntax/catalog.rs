@@ -13,12 +13,12 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
-use super::empty_queries::replace_empty_query;
+use super::empty_queries::{EMPTY_TABLES, replace_empty_query};
 use super::{remove_parentheses, rewrite_query};
 use crate::error::Result;
 use crate::functions::{CATALOG_FUNCTIONS, refuse};
 
-/// The catalog's table with the columns `(oid)` and `(name)`, which no name of a statement can hide.
+/// The catalog's table with the columns `(oid)` and `(name)`.
 pub const TABLE_LIST: &str = "(tables)";
 const CATALOG_SCHEMA: &str = "pg_catalog";
 /// Besides [`CATALOG_FUNCTIONS`].
@@ -68,8 +68,7 @@ pub fn find_catalog_tokens(tokens: impl Iterator<Item = Token>) -> Option<Vec<To
 }
 
 pub fn rewrite_catalog_statement(statement: &mut Statement) -> Result<()> {
-    let _ = VisitMut::visit(statement, &mut CatalogRewriter);
-    match find_refused_form(statement) {
+    match VisitMut::visit(statement, &mut CatalogRewriter).break_value().or_else(|| find_refused_form(statement)) {
         Some(form) => refuse(format!("{form:.60} is not supported in a statement on pg_catalog or information_schema")),
         None => Ok(()),
     }
@@ -81,19 +80,27 @@ pub fn parse_view(text: &str) -> Result<Box<Query>> {
     Ok(query)
 }
 
+/// Breaks with the text of a form that is refused.
 struct CatalogRewriter;
 
 impl VisitorMut for CatalogRewriter {
-    type Break = ();
+    type Break = String;
 
-    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+    /// The rewrites find the catalog's tables by name, so no WITH query may hide one.
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<String> {
+        let mut names = query.with.iter().flat_map(|with| &with.cte_tables).map(|table| &table.alias.name.value);
+        let name = names.find(|name| *name == TABLE_LIST || EMPTY_TABLES.contains(&&name[..]));
+        name.map_or(ControlFlow::Continue(()), |name| ControlFlow::Break(format!("WITH {name}")))
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<String> {
         if find_refused_form(query).is_some() {
             replace_empty_query(query);
         }
         ControlFlow::Continue(())
     }
 
-    fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<()> {
+    fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<String> {
         // A `regclass` or a `regtype` would be printed as a name, so it is admitted only where it is compared.
         if let Expr::BinaryOp { left, op: BinaryOperator::Eq | BinaryOperator::NotEq, right } = expression {
             for operand in [left, right] {
