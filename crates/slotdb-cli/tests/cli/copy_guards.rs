@@ -4,11 +4,11 @@ use rustix::process::Signal;
 use serde_json::json;
 use slotdb_checkpoint::{CheckpointBucket, get_checkpoint_path, read_newest};
 use slotdb_emulator::{Fault, FaultKind, Operation};
-use slotdb_format::codec::{ObjectKind, encode_object};
-use slotdb_format::ids::{CheckpointNumber, DatabaseId};
+use slotdb_format::codec::{ObjectKind, decode_object, encode_object};
+use slotdb_format::ids::{CheckpointNumber, DatabaseId, IntentId, NodeId, Sequence, WriterId};
 use slotdb_format::log::Floor;
-use slotdb_format::model::Submission;
-use slotdb_format::store::ObjectName;
+use slotdb_format::model::{self, Intent, MirrorSetting, Submission};
+use slotdb_format::store::{InboxName, ObjectName};
 
 use crate::process::{Output, create_command};
 use crate::store::*;
@@ -284,4 +284,32 @@ fn a_seal_that_fails_after_its_first_write_exits_with_4() {
     store.emulator.clear_faults();
     store.run_command(LIVE, &["seal", "--no-successor"]).expect_exit_code(0);
     store.run_command(LIVE, &["seal", "--successor", COPY]).expect_exit_code(1);
+}
+
+#[test]
+fn restored_copy_refuses_the_mirror_that_the_inbox_of_its_source_adds() {
+    let (store, backup_url) = (Store::start(), "s3://test/backup");
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "seats"]);
+    drop(node);
+    let primary_id = decode_object(ObjectKind::Database, &store.read_object("database")).unwrap();
+    let setting = MirrorSetting::new(primary_id, "s3://west/live".to_owned(), DatabaseId(7));
+    let operation =
+        model::Operation::SetMirror { mirror_id: setting.mirror_id, is_new: true, setting: Some(setting.into()) };
+    let id = IntentId { writer_id: WriterId(1), sequence: Sequence(0) };
+    let submission = Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } };
+    let path = ObjectName::Inbox(InboxName { node_id: NodeId(1), number: 1 }).to_string();
+    store.write_object(&path, encode_object(ObjectKind::Inbox, &vec![submission]).into());
+    store.run_command(LIVE, &["backup", "--to", backup_url]).expect_exit_code(0);
+    store.run_command(backup_url, &["restore", "--to", COPY]).expect_exit_code(0);
+
+    let staging = store.start_node(COPY, "100");
+    let client = store.open_client(COPY);
+    wait_until("the copy has folded its inbox", || {
+        store.runtime.block_on(futures::StreamExt::count(client.list_objects("inbox", None))) == 0
+    });
+    let output = staging.run_client(&["mirror", "status"]);
+    assert!(!output.stdout.contains("s3://west/live"), "{}", output.stdout);
+    let arguments = ["mirror", "add", "s3://west/staging", "--nodes", &staging.addresses];
+    store.run_command(COPY, &arguments).expect_exit_code(0);
 }

@@ -129,7 +129,7 @@ impl LeaderEpoch {
             let batches = self.log.get_writer().into_iter().flat_map(|writer| writer.iter_uncommitted());
             let inherited: Vec<_> = batches.map(|sealed| sealed.batch.clone()).collect();
             (self.steps.claim_sent, self.steps.inherited_batch_count) = (now - self.started_at, inherited.len());
-            scheduler.start_sequencer(&replica.state, inherited);
+            scheduler.start_sequencer(replica.mirror.database_id, &replica.state, inherited);
             scheduler.raise_cluster_version(self.log.get_cluster_version());
         }
         Ok(())

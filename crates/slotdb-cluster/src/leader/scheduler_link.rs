@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_format::cluster_version::ClusterVersion;
-use slotdb_format::ids::Position;
+use slotdb_format::ids::{DatabaseId, Position};
 use slotdb_format::log::{Batch, CompressedEntries};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
@@ -121,9 +121,10 @@ impl SchedulerLink {
     }
 
     /// The leader's first batch follows `state` and then the `inherited` batches.
-    pub fn start_sequencer(&mut self, state: &State, inherited: Vec<Arc<Batch>>) {
+    pub fn start_sequencer(&mut self, database_id: DatabaseId, state: &State, inherited: Vec<Arc<Batch>>) {
         self.sent_state = Some((state.get_snapshot(), state.get_position()));
-        self.commands.push(Command::Start { sequencer: Box::new(Sequencer::new(state)), inherited });
+        let sequencer = Box::new(Sequencer::new(state).with_database_id(database_id));
+        self.commands.push(Command::Start { sequencer, inherited });
     }
 
     pub fn raise_cluster_version(&mut self, version: ClusterVersion) {

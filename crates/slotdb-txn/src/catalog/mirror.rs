@@ -45,9 +45,10 @@ fn is_succession(previous: &MirrorSetting, next: &MirrorSetting) -> bool {
 }
 
 impl Catalog {
-    /// The mirror of the database `database_id`, whose catalog this is.
+    /// The mirror of the database `database_id`, whose catalog this is. A mirror, a backup and a restored copy can
+    /// hold the setting of their source.
     pub fn find_mirror(&self, database_id: DatabaseId) -> Option<&MirrorSetting> {
-        self.get_mirror().filter(|setting| setting.mirror_id != database_id)
+        self.get_mirror().filter(|setting| setting.primary_id == database_id)
     }
 
     /// The databases whose whole log a primary with this catalog continues, as far as any client has seen it.
@@ -72,14 +73,16 @@ impl Catalog {
         &self.extension.mirror.gaps
     }
 
-    /// The effect of `Operation::SetMirror`.
+    /// The effect of `Operation::SetMirror` in the database `database_id`. The operation may come from the inbox of
+    /// that database's source, or from a client of its predecessor.
     pub(crate) fn create_mirror_effect(
         &self,
+        database_id: DatabaseId,
         mirror_id: DatabaseId,
         is_new: bool,
         setting: Option<&MirrorSetting>,
     ) -> Result<Effect, InvalidInput> {
-        let current = self.get_mirror().filter(|current| setting.is_none_or(|next| !is_succession(current, next)));
+        let current = self.find_mirror(database_id);
         let (next_revision, mode) =
             current.map_or((0, MirrorMode::Async), |current| (current.revision + 1, current.mode));
         let problem = match current {
@@ -89,6 +92,9 @@ impl Catalog {
             }
             _ if setting.is_some_and(|setting| setting.mirror_id != mirror_id) => {
                 format!("the setting is not that of mirror {mirror_id}")
+            }
+            _ if let Some(setting) = setting.filter(|setting| setting.primary_id != database_id) => {
+                format!("the setting is that of database {}, but this is database {database_id}", setting.primary_id)
             }
             Some(current) if current.mirror_id != mirror_id => format!("the database has the mirror {}", current.url),
             None if !is_new => "the database has no mirror".to_owned(),
@@ -117,7 +123,22 @@ mod tests {
     use super::*;
 
     fn set_mirror(catalog: &mut Catalog, setting: &MirrorSetting) -> Result<(), InvalidInput> {
-        catalog.create_mirror_effect(setting.mirror_id, true, Some(setting)).map(|effect| catalog.apply_effect(&effect))
+        let effect = catalog.create_mirror_effect(setting.primary_id, setting.mirror_id, true, Some(setting));
+        effect.map(|effect| catalog.apply_effect(&effect))
+    }
+
+    #[test]
+    fn copy_refuses_the_setting_of_its_source_and_replaces_one_that_it_holds() {
+        let mut catalog = Catalog::clone(&crate::Checkpoint::empty_at_latest_version().catalog);
+        let (copy_id, setting) = (DatabaseId(3), MirrorSetting::new(DatabaseId(1), "west".to_owned(), DatabaseId(2)));
+        assert!(catalog.create_mirror_effect(copy_id, setting.mirror_id, true, Some(&setting)).is_err());
+
+        // A leader of release 0.5.0 logged it.
+        set_mirror(&mut catalog, &setting).unwrap();
+        assert_eq!(catalog.find_mirror(copy_id), None);
+        let own_setting = MirrorSetting::new(copy_id, "east".to_owned(), DatabaseId(4));
+        set_mirror(&mut catalog, &own_setting).unwrap();
+        assert_eq!((catalog.find_mirror(copy_id), catalog.get_predecessor_ids()), (Some(&own_setting), &[][..]));
     }
 
     #[test]

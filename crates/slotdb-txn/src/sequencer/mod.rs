@@ -33,7 +33,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use slotdb_format::cluster_version::ClusterVersion;
-use slotdb_format::ids::{IntentId, Position, Sequence};
+use slotdb_format::ids::{DatabaseId, IntentId, Position, Sequence};
 use slotdb_format::limits::MAX_INTENT_BYTES;
 use slotdb_format::log::{Batch, Effect, Entries, Entry, LoggedValue, Origin, StoredOutcome, StoredVerdict};
 use slotdb_format::model::{Intent, MutationResult, Operation, Outcome, Submission};
@@ -64,6 +64,7 @@ use super::{Catalog, IntentStatus, LoadRequest, LoadedRecords, State, StateView}
 
 /// A leader's evaluator: committed state plus its own uncommitted entries. Dropped on step-down.
 pub struct Sequencer {
+    database_id: DatabaseId,
     state: Arc<StateView>,
     /// Includes the uncommitted entries.
     writers: WriterRecords,
@@ -104,8 +105,14 @@ impl Sequencer {
         Self::from_view(state.get_view().into(), state.get_writer_records().clone())
     }
 
+    /// A sequencer accepts only the mirror settings that name `database_id` as their primary.
+    pub fn with_database_id(self, database_id: DatabaseId) -> Self {
+        Self { database_id, ..self }
+    }
+
     fn from_view(state: Arc<StateView>, writers: WriterRecords) -> Self {
         Self {
+            database_id: DatabaseId::default(),
             writers,
             overlay: Overlay::new(state.head.position),
             catalog: state.head.catalog.clone(),
@@ -240,7 +247,8 @@ impl Sequencer {
 
     /// Appends the leader's own change of the mirror's setting, unless another change has preceded it.
     pub fn change_mirror(&mut self, setting: &slotdb_format::model::MirrorSetting, time: Timestamp) {
-        if let Ok(effect) = self.catalog.create_mirror_effect(setting.mirror_id, false, Some(setting)) {
+        if let Ok(effect) = self.catalog.create_mirror_effect(self.database_id, setting.mirror_id, false, Some(setting))
+        {
             self.append_entry(Entry { origin: None, effects: vec![effect.into_logged()] }, time);
         }
     }
@@ -407,6 +415,7 @@ impl Sequencer {
 
     fn create_view<'a, 'b>(&'a self, loader: &'a mut Loader<'b>, time: Timestamp) -> View<'a, 'b> {
         View {
+            database_id: self.database_id,
             state: &self.state,
             overlay: &self.overlay,
             catalog: &self.catalog,
@@ -454,7 +463,7 @@ fn evaluate_intent(view: &mut View<'_, '_>, intent: &Intent) -> Result<Decision,
         Operation::Purge { position } => Decision::from_result(schema::start_purge(view, *position, false)),
         Operation::ForcePurge { position } => Decision::from_result(schema::start_purge(view, *position, true)),
         Operation::SetMirror { mirror_id, is_new, setting } => {
-            let effect = view.catalog.create_mirror_effect(*mirror_id, *is_new, setting.as_deref());
+            let effect = view.catalog.create_mirror_effect(view.database_id, *mirror_id, *is_new, setting.as_deref());
             Decision::from_result(effect.map(|effect| vec![effect]).map_err(Into::into))
         }
         Operation::RetireWriters { first_day } => Decision::from_result(Ok(schema::retire_writers(view, *first_day))),

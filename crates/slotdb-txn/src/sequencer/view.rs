@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use slotdb_format::block::Record;
-use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::ids::{DatabaseId, KeyspaceId, Position};
 use slotdb_format::limits::MAX_EVALUATED_BYTES;
 use slotdb_format::log::StateKey;
 use slotdb_format::model::{FailedCheck, FailureReason, InvalidInput, Key, KeyRange, Outcome, Value};
@@ -28,6 +28,7 @@ use crate::{Catalog, StateView};
 const MAX_EXPIRY: Timestamp = Timestamp(i64::MAX as u64);
 
 pub(super) struct View<'a, 'b> {
+    pub database_id: DatabaseId,
     pub state: &'a StateView,
     pub overlay: &'a Overlay,
     pub catalog: &'a Catalog,
