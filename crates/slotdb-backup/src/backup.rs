@@ -50,7 +50,7 @@ pub async fn back_up_database(
         copy.retain_archive_objects(|_| false).await?;
         let mut archive = Archive::default();
         let mut scanner = create_scanner(source, newest, record.cursor.head, UncopiedBatches::Include);
-        let replaced_names = copy_log(&mut scanner, &mut archive, copy).await?;
+        let replaced_names = copy_log(&mut scanner, &mut archive, &[], copy).await?;
         copy.retain_archive_objects(|path| replaced_names.iter().all(|name| name.to_string() != path)).await?;
         copy.copy_tables(&record).await?;
         record.history = RetainedHistory { archive, purge, ..RetainedHistory::default() };
@@ -82,9 +82,11 @@ pub async fn check_history_start(
 }
 
 /// Appends the rest of the log to `archive`, in the destination of `copy`. Returns the objects that merges have replaced.
+/// The object with the entry after one of `expiry_positions` is not merged with earlier ones.
 pub(super) async fn copy_log(
     scanner: &mut HistoryScanner,
     archive: &mut Archive,
+    expiry_positions: &[Position],
     copy: &DatabaseCopy<'_>,
 ) -> Result<Vec<ArchiveName>, StorageError> {
     let (store, mut replaced_names) = (Arc::new(copy.destination.clone()), Vec::new());
@@ -94,7 +96,13 @@ pub(super) async fn copy_log(
         let spans = writer.write_batches(start, &batches).await?;
         spans.iter().for_each(|span| copy.record_object(span.name.to_string(), span.stored_bytes));
         archive.insert_spans(spans);
-        replaced_names.extend(writer.combine_roots(archive, Position(0)..scanner.get_head().position, &[]).await?);
+        let boundaries = Vec::from_iter(
+            (archive.iter_roots().map(|span| span.start.position..span.end.position))
+                .filter(|range| expiry_positions.iter().any(|position| range.contains(position)))
+                .map(|range| range.start),
+        );
+        let positions = Position(0)..scanner.get_head().position;
+        replaced_names.extend(writer.combine_roots(archive, positions, &boundaries).await?);
         if batches.iter().map(|batch| batch.get_byte_count()).sum::<usize>() < REPLAY_STEP_BYTES {
             return Ok(replaced_names);
         }

@@ -13,15 +13,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use slotdb_checkpoint::{CheckpointBucket, StorageError};
+use slotdb_checkpoint::{CheckpointBucket, StorageError, read_newest};
 use slotdb_format::codec::{ObjectKind, encode_object};
-use slotdb_format::model::Submission;
+use slotdb_format::model::{Intent, Operation, Query, QueryResult, Submission};
 use slotdb_format::store::{INBOX_DIRECTORY, InboxName, ObjectName, PutCondition, StoredObject};
 use slotdb_format::stored::inbox::{decode_inbox_object, get_fold_order};
+use slotdb_history::UncopiedBatches;
+use slotdb_txn::State;
 
 use super::destination::create_object;
 use crate::seal::{is_live_epoch_zonal, read_tail};
-use slotdb_store::ObjectClient;
+use slotdb_store::{HistoryScanner, ObjectClient, StorageConfig, create_table_cache};
 
 pub(super) const CONCURRENT_INBOX_COPIES: usize = 64;
 
@@ -142,4 +144,43 @@ impl Reservation {
         }
         result.and(Err(StorageError::Unavailable(format!("object {path} of the copy differs from what was written"))))
     }
+}
+
+/// The inserts in `objects` that the log of `client` does not have.
+pub(super) async fn select_unfolded_inserts(
+    client: &ObjectClient,
+    objects: Vec<InboxObject>,
+) -> Result<Vec<Intent>, StorageError> {
+    if objects.is_empty() {
+        return Ok(Vec::new());
+    }
+    let record = read_newest(client).await?.record;
+    let reader = record.open_reader(&create_table_cache(client.clone(), &StorageConfig::default()))?;
+    let (mut state, head) = (State::new(record.to_checkpoint(reader)), record.cursor.head);
+    let mut scanner =
+        HistoryScanner::new(client.clone(), record.into(), head, UncopiedBatches::Ignore).keep_references();
+    while let Some(batch) = scanner.read_batch().await? {
+        state.apply_committed(batch);
+    }
+    let (snapshot, mut inserts) = (state.get_snapshot(), Vec::new());
+    for object in objects {
+        let to_damage = |source| StorageError::Damaged { path: ObjectName::Inbox(object.name).to_string(), source };
+        for encoded in decode_inbox_object(&object.bytes).map_err(to_damage)? {
+            let submission = encoded.decode().map_err(to_damage)?;
+            for intent in submission.unfolded.into_iter().chain([submission.intent]) {
+                if !matches!(intent.operation, Operation::Insert(_)) || state.is_decided_in_memory(intent.id) {
+                    continue;
+                }
+                let response = snapshot.execute_query(&Query::IsDecided { intent_id: intent.id }, &[]).await;
+                if response.map_err(|error| StorageError::Unavailable(error.to_string()))?.result
+                    != QueryResult::IsDecided(true)
+                {
+                    inserts.push(intent);
+                }
+            }
+        }
+    }
+    inserts.sort_by_key(|intent| intent.id);
+    inserts.dedup_by_key(|intent| intent.id);
+    Ok(inserts)
 }

@@ -14,8 +14,8 @@ use slotdb_checkpoint::{
     read_newest, require_floor,
 };
 use slotdb_format::ids::Position;
-use slotdb_format::log::LogHead;
-use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_format::log::{EpochMode, LogHead};
+use slotdb_format::store::{InboxName, ObjectName, PutCondition};
 use slotdb_format::stored::inbox::get_fold_order;
 use slotdb_format::time::{Timestamp, convert_to_ms};
 use slotdb_history::{UncopiedBatches, read_recorded_slot, retry_if_collected};
@@ -24,7 +24,7 @@ use slotdb_lsm::table::{TableInfo, TableName};
 use super::backup::copy_log;
 use super::copy::{CopySummary, DatabaseCopy};
 use super::destination::{is_backup, read_copy_id, require_finished_copy};
-use super::inbox::{InboxObject, list_inbox, may_omit_commits, read_inbox};
+use super::inbox::{InboxObject, list_inbox, may_omit_commits, read_inbox, read_objects, select_unfolded_inserts};
 use super::inventory::{Inventory, select_garbage};
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
@@ -69,14 +69,20 @@ pub async fn extend_backup(
     let unfolded_names: HashSet<_> =
         list_inbox(source).await?.into_iter().flat_map(|name| [name, name.to_copied_name(copy_id)]).collect();
     let has_all_folds = !may_omit_commits(source).await?;
-    let obsolete_names = old_names.into_iter().filter(|name| has_all_folds && !unfolded_names.contains(name));
-    let mut obsolete_paths: Vec<_> = obsolete_names.map(|name| ObjectName::Inbox(name).to_string()).collect();
+    let obsolete_names =
+        Vec::from_iter(old_names.into_iter().filter(|name| has_all_folds && !unfolded_names.contains(name)));
+    check_obsolete_inserts(source, &inbox, destination, obsolete_names.clone()).await?;
+    let mut obsolete_paths: Vec<_> =
+        obsolete_names.into_iter().map(|name| ObjectName::Inbox(name).to_string()).collect();
 
     let (mut record, replaced_names, unconfirmed_after) =
         retry_with_older_checkpoints(source, |newest, choice| async move {
             let mut history = previous.history.clone();
             let mut scanner = create_scanner(source, newest.clone(), previous_end, UncopiedBatches::Include);
-            let replaced_names = copy_log(&mut scanner, &mut history.archive, copy).await?;
+            // Only whole objects expire, so no merge may join the log before a checkpoint to the log after it.
+            let heads = previous.iter_retained().map(|checkpoint| checkpoint.cursor.head).chain([newest.cursor.head]);
+            let expiry_positions = Vec::from_iter(heads.map(|head| head.position).filter(|_| retention.is_some()));
+            let replaced_names = copy_log(&mut scanner, &mut history.archive, &expiry_positions, copy).await?;
             let new_tables = list_new_tables(&newest, |name| old_objects.tables.contains(name))?;
             // A checkpoint is worth its tables once a restore would replay as much of the log without it.
             let table_bytes: u64 = new_tables.iter().map(|(_, info)| info.byte_count).sum();
@@ -173,6 +179,32 @@ async fn check_source(
         format!("the source's log differs from the backup's at position {}", end.position)
     };
     Err(StorageError::InvalidArgument(format!("{problem}; start a new backup in an empty prefix")))
+}
+
+/// Fails if an insert in the objects `names` of `backup` is neither in the log of `source` nor in its `inbox`. A database
+/// deletes only folded objects, but another backup or a mirror may never have had one.
+async fn check_obsolete_inserts(
+    source: &ObjectClient,
+    inbox: &[InboxObject],
+    backup: &ObjectClient,
+    names: Vec<InboxName>,
+) -> Result<(), StorageError> {
+    if names.is_empty()
+        || !is_backup(source).await? && read_newest(source).await?.record.cursor.get_role().mode == EpochMode::Async
+    {
+        return Ok(());
+    }
+    let source_contents: HashSet<_> = inbox.iter().map(|object| &object.bytes).collect();
+    let mut objects: Vec<_> = read_objects(backup, names).try_collect().await?;
+    objects.retain(|object| !source_contents.contains(&object.bytes));
+    match select_unfolded_inserts(source, objects).await?.first() {
+        None => Ok(()),
+        Some(insert) => Err(StorageError::InvalidArgument(format!(
+            "the source is an older copy than the backup: it lacks the stored insert {}; use the database or a newer \
+             backup as the source",
+            insert.id
+        ))),
+    }
 }
 
 fn list_new_tables(

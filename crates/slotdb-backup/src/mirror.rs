@@ -9,24 +9,19 @@ use slotdb_checkpoint::{
 };
 use slotdb_format::ids::{DatabaseId, NodeId, Position};
 use slotdb_format::log::LogPoint;
-use slotdb_format::model::{Intent, MirrorSetting, Operation, Query, QueryResult};
-use slotdb_format::store::{ObjectName, PutCondition};
-use slotdb_format::stored::inbox::decode_inbox_object;
+use slotdb_format::model::{Intent, MirrorSetting};
+use slotdb_format::store::PutCondition;
 use slotdb_format::stored::witness::{Witness, WitnessLocation, WitnessStatus};
 use slotdb_format::wire::MIRROR_SLOT_INTERVAL;
-use slotdb_history::UncopiedBatches;
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_mirror::{OldPrimary, Promoter, Promotion, find_promotion, finish_copy, read_witness};
 use slotdb_mirror::{RESERVATION, check_reservation, create_reservation, require_location};
-use slotdb_store::{
-    HistoryScanner, ObjectClient, RETRY_TIMEOUT, StorageConfig, create_table_cache, start_engine, start_threads,
-};
-use slotdb_txn::State;
+use slotdb_store::{ObjectClient, RETRY_TIMEOUT, StorageConfig, create_table_cache, start_engine, start_threads};
 
 use crate::copy::{CopyKind, DatabaseCopy, create_not_empty_error, require_empty_prefix};
 use crate::destination::{DATABASE_PATH, read_copy_id, require_finished_copy};
 use crate::fallback::open_source;
-use crate::inbox::{list_inbox, read_objects};
+use crate::inbox::{list_inbox, read_objects, select_unfolded_inserts};
 use crate::restore::write_state;
 use crate::seal::{close_direct_path, read_tail_and_catalog};
 
@@ -177,36 +172,5 @@ pub async fn complete_mirror(
 /// The inserts in the inbox of a sealed database that its log does not have. Any of them may have been acknowledged.
 pub async fn list_unfolded_inserts(client: &ObjectClient) -> Result<Vec<Intent>, StorageError> {
     let objects: Vec<_> = read_objects(client, list_inbox(client).await?).try_collect().await?;
-    if objects.is_empty() {
-        return Ok(Vec::new());
-    }
-    let record = read_newest(client).await?.record;
-    let reader = record.open_reader(&create_table_cache(client.clone(), &StorageConfig::default()))?;
-    let (mut state, head) = (State::new(record.to_checkpoint(reader)), record.cursor.head);
-    let mut scanner =
-        HistoryScanner::new(client.clone(), record.into(), head, UncopiedBatches::Ignore).keep_references();
-    while let Some(batch) = scanner.read_batch().await? {
-        state.apply_committed(batch);
-    }
-    let (snapshot, mut inserts) = (state.get_snapshot(), Vec::new());
-    for object in objects {
-        let to_damage = |source| StorageError::Damaged { path: ObjectName::Inbox(object.name).to_string(), source };
-        for encoded in decode_inbox_object(&object.bytes).map_err(to_damage)? {
-            let submission = encoded.decode().map_err(to_damage)?;
-            for intent in submission.unfolded.into_iter().chain([submission.intent]) {
-                if !matches!(intent.operation, Operation::Insert(_)) || state.is_decided_in_memory(intent.id) {
-                    continue;
-                }
-                let response = snapshot.execute_query(&Query::IsDecided { intent_id: intent.id }, &[]).await;
-                if response.map_err(|error| StorageError::Unavailable(error.to_string()))?.result
-                    != QueryResult::IsDecided(true)
-                {
-                    inserts.push(intent);
-                }
-            }
-        }
-    }
-    inserts.sort_by_key(|intent| intent.id);
-    inserts.dedup_by_key(|intent| intent.id);
-    Ok(inserts)
+    select_unfolded_inserts(client, objects).await
 }

@@ -8,8 +8,10 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use slotdb_backup::{LogPoint, back_up_database, extend_backup, restore_database, verify_database};
 use slotdb_checkpoint::{CheckpointRecord, Retention, get_checkpoint_path, read_newest};
 use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
-use slotdb_format::ids::{CheckpointNumber, Position};
-use slotdb_format::model::Operation;
+use slotdb_format::codec::{ObjectKind, encode_object};
+use slotdb_format::ids::{CheckpointNumber, IntentId, NodeId, Position, Sequence};
+use slotdb_format::model::{Insert, Intent, Operation, Submission};
+use slotdb_format::store::{InboxName, ObjectName};
 use slotdb_store::ObjectClient;
 use slotdb_test_database::*;
 
@@ -259,4 +261,56 @@ async fn a_retention_keeps_its_positions_and_bounds_the_objects() {
             [..RUN_COUNT / 3, ..RUN_COUNT].map(|runs| object_counts[runs].iter().max().unwrap());
         assert!(late_max * 2 <= early_max * 3, "{retention_ms} ms: {object_counts:?}");
     }
+}
+
+#[tokio::test]
+async fn an_increment_from_another_backup_deletes_only_inserts_that_the_log_has() {
+    let (mut database, (store, backup)) = (create_source().await, create_destination());
+    let (other_store, other_backup) = create_destination();
+    back_up_database(&database.client, &other_backup, None, &drop).await.unwrap();
+    let id = IntentId { writer_id: WRITER_ID, sequence: Sequence(database.cursor.head.position.0 + 1) };
+    let operation = Operation::Insert(Insert::new(TABLE, 1, vec![1]));
+    let submission = Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } };
+    let inbox_path = ObjectName::Inbox(InboxName { node_id: NodeId(1), number: 1 }).to_string();
+    let bytes = encode_object(ObjectKind::Inbox, &vec![submission]);
+    database.store.put(&inbox_path.as_str().into(), bytes.into()).await.unwrap();
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+
+    let paths = list_paths(&store, "").await;
+    let error = extend_backup(&other_backup, &backup, None, &drop).await.unwrap_err();
+    assert!(error.to_string().contains("the source is an older copy"), "{error}");
+    assert_eq!(list_paths(&store, "").await, paths);
+
+    extend_backup(&database.client, &other_backup, None, &drop).await.unwrap();
+    extend_backup(&other_backup, &backup, None, &drop).await.unwrap();
+    assert_eq!(list_paths(&store, "inbox").await.len(), 1);
+
+    // The next entry has the insert's id.
+    database.write_batches(1).await;
+    database.store.delete(&inbox_path.into()).await.unwrap();
+    extend_backup(&database.client, &other_backup, None, &drop).await.unwrap();
+    extend_backup(&other_backup, &backup, None, &drop).await.unwrap();
+    for store in [other_store, store] {
+        assert_eq!(list_paths(&store, "inbox").await, [""; 0]);
+    }
+}
+
+#[tokio::test]
+async fn a_retention_leaves_no_merged_object_with_entries_of_earlier_runs() {
+    let (mut database, (store, backup)) = (create_source().await, create_destination());
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+    let mut run_ends = vec![Position(0)];
+    for _ in 0..80 {
+        database.run_rounds(1).await;
+        database.write_batches(1).await;
+        let summary = extend_backup(&database.client, &backup, Some(Duration::from_secs(100)), &drop).await.unwrap();
+        run_ends.push(summary.last_position);
+        let run_start = run_ends.iter().rfind(|end| **end <= summary.first_position).unwrap();
+        for path in list_paths(&store, "archive").await {
+            let position = Position(path["archive/".len()..].split('-').next().unwrap().parse().unwrap());
+            assert!(position >= *run_start, "{path} precedes the run that has position {}", summary.first_position);
+        }
+    }
+    assert!(read_newest(&backup).await.unwrap().record.get_oldest_head().position > run_ends[17]);
+    assert_eq!(verify_database(&backup).await.unwrap().problems, []);
 }
