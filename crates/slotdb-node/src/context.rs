@@ -161,7 +161,8 @@ impl Context {
 
     /// It does not wait for the node's thread.
     pub fn get_statistics(&self, access: &Access, writer_hashes: &[u64]) -> NodeStatistics {
-        let report = self.statistics.create_report(self.options.bucket.get_request_counts(), access, writer_hashes);
+        let (counts, catalog) = (self.options.bucket.get_request_counts(), self.reads.get_catalog());
+        let report = self.statistics.create_report(counts, access, catalog.as_deref(), writer_hashes);
         let write_durations = convert_histogram(&self.clients.write_durations);
         let jobs = self.jobs.get().map(|jobs| jobs.counters.get_statistics()).unwrap_or_default();
         let service = self.checkpoint_service.get().and_then(Weak::upgrade);

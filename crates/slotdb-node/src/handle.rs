@@ -3,13 +3,14 @@
 use std::net::SocketAddr;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use slotdb_backup::read_legacy_clock;
 use slotdb_cluster::wire::requests::PeerClient;
 use slotdb_cluster::{Input, Node, NodeConfig, NodeTuning, OlderFormat};
 use slotdb_format::cluster_version::ClusterVersion;
-use slotdb_format::ids::{DatabaseId, NodeId};
+use slotdb_format::ids::{DatabaseId, NodeId, Position};
 use slotdb_format::wire::{FlowStatus, NodeStatus, ZonalNodeStatus};
 use slotdb_format::writer_day::WriterOwner;
 use slotdb_net::NetError;
@@ -96,7 +97,10 @@ async fn open_node(
         let _runtime = context.runtimes.client.enter();
         connections::bind_listener(context.options.listen_address)?
     };
-    let collector = context.statistics.clone().collect_windows(checkpoints.service.clone());
+    let collector = context.statistics.clone().collect_windows(checkpoints.service.clone(), {
+        let context = context.clone();
+        move || Position(context.log_position.load(Relaxed))
+    });
     context.spawn_essential_task(&context.runtimes.background, "statistics", collector);
     context.spawn_task(&context.clients.runtimes[0], context.statistics.clone().probe_scheduling_delay());
     let clock = Clock::new(faults.clock_offset_ms);

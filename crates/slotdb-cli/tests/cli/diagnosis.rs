@@ -244,6 +244,22 @@ fn hot_key_is_shown_only_to_a_token_that_may_read_it_and_is_soon_forgotten() {
 }
 
 #[test]
+fn hot_key_of_a_dropped_table_is_hidden_from_a_named_token() {
+    let cluster = Cluster::start();
+    let workload = cluster.start_workload("shop", rewrite_stock);
+    let has_key = |token_name| cluster.read_status(token_name).to_string().contains("secret-gala");
+    wait_until("the key is shown", || has_key("shop"));
+    drop(workload);
+    let admin = cluster.connect("admin");
+    cluster.store.runtime.block_on(async {
+        admin.drop_table("stock").await.unwrap();
+        admin.create_table("stock", Default::default()).await.unwrap();
+        admin.get("stock", 0).await.unwrap();
+    });
+    assert!(!has_key("shop"));
+}
+
+#[test]
 fn http_request_id_is_returned_and_logged_as_text_without_the_key() {
     let store = Store::start();
     let arguments = ["serve", "--listen", "127.0.0.1:0", "--log", "slotdb_http=debug", "--log-format", "json"];

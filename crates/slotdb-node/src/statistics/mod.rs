@@ -18,8 +18,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use prometheus::proto::MetricFamily;
+use slotdb_format::ids::Position;
 use slotdb_format::wire::{NodeStatistics, StoredSizes, WatchStatistics};
 use slotdb_store::{CheckpointService, RequestCounts};
+use slotdb_txn::Catalog;
 
 pub use self::clients::ClientLabel;
 use self::clients::ClientMeters;
@@ -84,7 +86,13 @@ impl Statistics {
     }
 
     /// Leaves `flow` and `write_durations` for the caller to fill in.
-    pub fn create_report(&self, counts: RequestCounts, access: &Access, writer_hashes: &[u64]) -> NodeStatistics {
+    pub fn create_report(
+        &self,
+        counts: RequestCounts,
+        access: &Access,
+        catalog: Option<&Catalog>,
+        writer_hashes: &[u64],
+    ) -> NodeStatistics {
         let window = self.window.lock().clone();
         let (rejection_counts, refusal_counts) = self.outcomes.get_counts();
         let (late_count, lag) = *self.watch_lag.lock();
@@ -104,7 +112,7 @@ impl Statistics {
             rejection_counts,
             refusal_counts,
             sizes: self.sizes.lock().clone(),
-            recent: window.describe_activity(access, writer_hashes),
+            recent: window.describe_activity(access, catalog, writer_hashes),
             ..NodeStatistics::default()
         }
     }
@@ -115,7 +123,8 @@ impl Statistics {
     }
 
     /// Closes one window after another, and measures the tables of each new checkpoint.
-    pub async fn collect_windows(self: Arc<Self>, checkpoints: CheckpointService) {
+    pub async fn collect_windows(self: Arc<Self>, checkpoints: CheckpointService, get_position: impl Fn() -> Position) {
+        let mut start_position = Position(0);
         let (mut started_at, mut measured_number) = (self.started_at, None);
         loop {
             let record = checkpoints.get_newest_record();
@@ -130,7 +139,9 @@ impl Statistics {
             let duration = started_at.elapsed();
             started_at += duration;
             let (clients, writer_costs) = (self.clients.take_activity(), self.stages.take_writer_costs());
+            let end_position = get_position();
             let mut window = Window::new(duration, self.samples.take_counts(), clients, writer_costs);
+            window.start_position = std::mem::replace(&mut start_position, end_position);
             window.watch_counts = self.clients.count_watches();
             self.totals.lock().add_window(&window);
             *self.window.lock() = Arc::new(window);

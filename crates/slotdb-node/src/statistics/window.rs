@@ -4,11 +4,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use slotdb_format::ids::WriterId;
+use slotdb_format::ids::{Position, WriterId};
 use slotdb_format::model::{Key, Name};
 use slotdb_format::wire::{
     AccessCounts, ClientActivity, ClientUsage, MAX_REPORTED_WRITERS, RecentActivity, WatchStatistics,
 };
+use slotdb_txn::Catalog;
 
 use super::clients::hash_writer;
 use super::sampling::SampledCounts;
@@ -26,6 +27,8 @@ const MIN_KEY_SAMPLES: u64 = 4;
 #[derive(Default)]
 pub struct Window {
     pub duration: Duration,
+    /// The end of the node's log before the first sample.
+    pub start_position: Position,
     pub total_usage: ClientUsage,
     pub tables: Vec<(Name, AccessCounts)>,
     pub keys: Vec<(Name, Key, AccessCounts)>,
@@ -55,6 +58,7 @@ impl Window {
         let writer_costs = writer_costs.into_iter().map(|(writer_id, cost)| (hash_writer(writer_id), cost));
         Self {
             duration,
+            start_position: Position(0),
             total_usage,
             tables: select_highest(samples.tables.into_iter(), MAX_REPORTED_TABLES, |table| table.1.get_total()),
             keys: select_highest(keys, MAX_CANDIDATES, |key| key.2.get_total()),
@@ -80,13 +84,25 @@ impl Window {
         }
     }
 
-    pub fn describe_activity(&self, access: &Access, writer_hashes: &[u64]) -> RecentActivity {
+    /// A sample has only its table's name. So a named token gets the keys of the tables that `catalog` has had since
+    /// the window's start, and none without a `catalog`.
+    pub fn describe_activity(
+        &self,
+        access: &Access,
+        catalog: Option<&Catalog>,
+        writer_hashes: &[u64],
+    ) -> RecentActivity {
         let is_visible = |index: &usize| is_client_visible(access, &self.clients[*index].token_name);
         let costliest = (0..self.clients.len().min(MAX_CANDIDATES)).filter(is_visible).take(MAX_REPORTED_CLIENTS);
         let requested =
             writer_hashes.iter().take(MAX_REPORTED_WRITERS).filter_map(|hash| self.client_indexes.get(hash));
         let indexes: BTreeSet<_> = costliest.chain(requested.copied().filter(is_visible)).collect();
-        let keys = self.keys.iter().filter(|(table, ..)| access.may_read(table));
+        let is_current =
+            |table: &str| catalog.is_some_and(|catalog| catalog.has_table_since(table, self.start_position));
+        let keys = self.keys.iter().filter(|(table, ..)| match access {
+            Access::AllTables(_) => true,
+            Access::Named { .. } => access.may_read(table) && is_current(table),
+        });
         RecentActivity {
             duration: self.duration,
             total_usage: self.total_usage,
