@@ -163,12 +163,23 @@ pub struct Pages {
     whole_range: Option<KeyRange>,
     /// The read of the next page.
     read_ahead: Option<StartedRequest>,
+    /// Whether the read of a page outlives a dropped `next_page`, as `awaited_read`.
+    keeps_reads: bool,
+    awaited_read: Option<StartedRequest>,
 }
 
 impl Database {
     /// Many callers take only the first page, so reading ahead starts after the second.
     pub fn scan_pages(&self, scan: Scan) -> Pages {
-        Pages { database: self.clone(), scan: Some(scan), unfolded: None, whole_range: None, read_ahead: None }
+        Pages {
+            database: self.clone(),
+            scan: Some(scan),
+            unfolded: None,
+            whole_range: None,
+            read_ahead: None,
+            keeps_reads: false,
+            awaited_read: None,
+        }
     }
 
     /// The pages of [`Self::scan`], for a caller that takes all of them. They have the largest size,
@@ -282,6 +293,12 @@ impl Pages {
         self.scan.is_none()
     }
 
+    /// A caller that polls with a short timeout then neither repeats a read nor misses its error. The snapshot may
+    /// precede the call that returns its first page.
+    pub(super) fn with_kept_reads(self) -> Self {
+        Self { keeps_reads: true, ..self }
+    }
+
     pub(super) fn get_remaining_range(&self) -> Option<&KeyRange> {
         self.scan.as_ref().map(|scan| &scan.range)
     }
@@ -305,7 +322,19 @@ impl Pages {
                 None => {}
             }
         }
-        self.database.with_timeout(timeout).execute_request(self.create_request(scan)).await.result
+        let database = self.database.with_timeout(timeout);
+        if self.keeps_reads && self.awaited_read.is_none() {
+            self.awaited_read =
+                database.sessions.try_start_request(self.create_request(scan), database.get_request_timeout());
+        }
+        if let Some(read) = &mut self.awaited_read {
+            let result = read.wait_for_result().await;
+            self.awaited_read = None;
+            if let Some(result) = result {
+                return result;
+            }
+        }
+        database.execute_request(self.create_request(scan)).await.result
     }
 
     fn create_request(&self, scan: &Scan) -> Request {

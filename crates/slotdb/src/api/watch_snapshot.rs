@@ -34,7 +34,8 @@ impl SnapshotReader {
         self.range_index >= self.query.ranges.len()
     }
 
-    /// The next part, as a response to a watch from position 0. After an error or a dropped future, it is read again.
+    /// The next part, as a response to a watch from position 0. After an error it is read again, and after a dropped
+    /// future its read continues.
     pub async fn read_part(&mut self) -> Result<ReadResponse> {
         self.query.validate()?;
         if self.pages.is_none() {
@@ -45,7 +46,8 @@ impl SnapshotReader {
         };
         let pages = self.pages.get_or_insert_with(|| {
             let outputs = self.query.fields.clone().map(ScanOutput::Fields).into_iter();
-            self.database.scan_incrementally(outputs.fold(Scan::new(table, range.clone()), Scan::with_output))
+            let scan = outputs.fold(Scan::new(table, range.clone()), Scan::with_output);
+            self.database.scan_incrementally(scan).with_kept_reads()
         });
         let page = pages.next_page().await?.ok_or_else(create_mismatch_error)?;
         let rows = page.rows.into_iter().filter(|row| !is_covered(earlier_ranges, table, row));

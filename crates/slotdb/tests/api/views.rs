@@ -167,3 +167,28 @@ async fn statistics_count_the_watches_of_an_application_until_they_are_dropped()
     drop(views);
     timeout(TIMEOUT, wait_for_counts(&[])).await.unwrap();
 }
+
+#[tokio::test]
+async fn snapshot_read_outlives_a_dropped_future() {
+    let cluster = Cluster::start(1).await;
+    let proxy = Proxy::start(cluster.get_addresses()[0].parse().unwrap()).await;
+    let database = connect_to([proxy.address.clone()]).await;
+    put_row(&database, "rows", 1, json!(1)).await;
+    let options = WatchOptions::new().table("rows", KeyRange::all());
+    let poll_snapshot = async |database: &Database| {
+        let mut watch = database.watch_from_snapshot(options.clone());
+        let poll_until_ready = async {
+            loop {
+                match futures::FutureExt::now_or_never(watch.next_change_set()) {
+                    Some(result) => break result,
+                    None => sleep(Duration::from_millis(10)).await,
+                }
+            }
+        };
+        timeout(TIMEOUT, poll_until_ready).await.expect("the watch returns its snapshot or an error")
+    };
+    assert_eq!(list_puts(&poll_snapshot(&database).await.unwrap()), [("rows", 1, Some(json!(1).into()))]);
+    proxy.set_silent(true);
+    let result = poll_snapshot(&database.with_timeout(Duration::from_millis(500))).await;
+    assert!(matches!(result, Err(Error::Refused(_))), "{result:?}");
+}
