@@ -112,6 +112,7 @@ impl Database {
         let mut change = CommittedChange::default();
         let result = async {
             if !exists(SUBSCRIPTION_TABLE) {
+                self.require_subscription_support().await?;
                 select_start(new.position, start, database.get_retention().await?.purge_position)?;
                 let (table, options) = (SUBSCRIPTION_TABLE.into(), TableOptions::default());
                 let verdict = self.commit_schema_change(Operation::CreateTable { name: table, options }).await?;
@@ -121,6 +122,11 @@ impl Database {
             database.find_or_create_subscription(new, start, &mut change).await
         };
         result.await.map_err(|error| change.convert_error(error))
+    }
+
+    /// A leader of release 0.4.0 would purge the changes that a subscription has not acknowledged.
+    async fn require_subscription_support(&self) -> Result<()> {
+        self.require_cluster_version("a subscription").await
     }
 
     /// `self` must have strong consistency.
@@ -139,6 +145,7 @@ impl Database {
                 }
                 return Ok(position);
             }
+            self.require_subscription_support().await?;
             new.position = select_start(new.position, start, self.get_retention().await?.purge_position)?;
             let verdict = self.transaction().create(SUBSCRIPTION_TABLE, name, serde_json::json!(new)).commit().await?;
             if !verdict.is_committed() {

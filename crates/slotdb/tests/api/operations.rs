@@ -177,3 +177,13 @@ async fn a_scan_reads_only_the_incremented_rows_that_it_can_return() -> Result<(
     assert_eq!((get_integer_keys(&rows), &parse_json(&rows[0])["cents"]), (vec![1, 2, 3], &json!(5)));
     Ok(())
 }
+
+/// A leader of release 0.4.0 would purge the changes that it has not acknowledged.
+#[tokio::test]
+async fn no_subscription_is_created_at_cluster_version_4() {
+    let version = slotdb_format::cluster_version::ClusterVersion::V4;
+    let cluster = Cluster::start_with_options(1, |options| options.tuning.max_cluster_version = version).await;
+    let error = cluster.database.open_subscription("billing", ["rows"], None).await.unwrap_err();
+    assert!(error.to_string().contains("a subscription needs cluster version 5"), "{error}");
+    assert!(cluster.database.list_tables().await.unwrap().iter().all(|table| &*table.name != "slotdb_subscriptions"));
+}
