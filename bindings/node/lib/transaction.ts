@@ -259,7 +259,7 @@ function encodeIncrement(table: string, key: Key, path: string, deltaAndOptions:
   const [delta, options = {}] = deltaAndOptions.length === 0 ? [1] : deltaAndOptions;
   if (delta === undefined) throw new InvalidInputError("delta must be an integer, not undefined");
   const { floor, ceiling } = wire.validateOptions(options, "floor", "ceiling");
-  return { table, key: wire.encodeKey(key), path, delta, floor, ceiling };
+  return { table, key: wire.encodeKey(key), path, delta, floor: floor ?? undefined, ceiling: ceiling ?? undefined };
 }
 
 function parseTtl(options: WriteOptions): number | undefined {

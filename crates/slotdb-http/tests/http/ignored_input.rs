@@ -28,6 +28,12 @@ async fn surplus_body_or_null_bound_changes_nothing() {
         let query = form_urlencoded::byte_serialize(tables.as_bytes()).collect::<String>();
         let response = cluster.create_request(0, &format!("GET /v1/watch?tables={query}")).send().await.unwrap();
         assert_eq!(response.status(), 400, "{bound}");
+        expect_status(cluster.create_request(0, &format!("GET /v1/tables/t/count?{bound}=null")), 400).await;
+        expect_status(cluster.create_request(0, &format!("GET /v1/tables/t/count?{bound}=%22null%22")), 200).await;
+    }
+    for limit in ["floor", "ceiling"] {
+        let increment = json!({ "op": "increment", "table": "holds", "key": 7, "path": "n", "delta": 1, limit: null });
+        requests.push(("POST /v1/transactions", json!({ "mutations": [increment] })));
     }
     for (request_line, body) in requests {
         expect_status(cluster.create_request(0, request_line).json(&body), 400).await;

@@ -92,13 +92,16 @@ impl<'de> Deserialize<'de> for JsonBound {
     }
 }
 
-/// The form for arguments, as for a [`JsonKey`].
+/// The form for arguments, as for a [`JsonKey`]. `null` is an error, since it is how programs format an absent value.
 impl FromStr for JsonBound {
     type Err = InvalidInput;
 
     fn from_str(text: &str) -> Result<Self, InvalidInput> {
         if text.starts_with(JSON_ARGUMENT_STARTS) {
             return serde_json::from_str(text).map_err(|error| InvalidInput::new(format!("invalid bound: {error}")));
+        }
+        if text == "null" {
+            return Err(InvalidInput::new(r#"a bound cannot be null; omit it, or write "null" for that string"#));
         }
         Ok(Self { key: text.parse::<JsonKey>()?.0, unquoted_number: text.parse().ok() })
     }

@@ -114,10 +114,12 @@ struct JsonMutation {
     remove: Option<Vec<String>>,
     path: Option<String>,
     delta: Option<i64>,
-    floor: Option<i64>,
-    ceiling: Option<i64>,
     pool: Option<Name>,
     // A bound or limit that is `null` is an error, because it would widen the range.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    floor: Option<i64>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    ceiling: Option<i64>,
     #[serde(default, deserialize_with = "deserialize_present")]
     prefix: Option<JsonKey>,
     #[serde(default, deserialize_with = "deserialize_present")]
