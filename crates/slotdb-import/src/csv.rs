@@ -16,6 +16,7 @@ use super::cell::{
 use super::csv_args::CsvArgs;
 use super::header::{Header, MAX_HEADER_BYTES};
 use super::inference::{TypeInference, infer_quoting};
+use super::jsonl::restore_white_space;
 use super::key_inference::KeyInference;
 use super::notation::{is_json_scalar, unescape_text};
 use super::records::{Record, RecordReader};
@@ -185,7 +186,7 @@ impl Layout {
                 .with_skipped_spaces(self.skips_spaces);
         let mut record = Record::default();
         // All lines are data in a dump, or a file of one column, that starts without a header.
-        let (mut may_be_header, mut has_header) = (true, false);
+        let (mut may_be_header, mut has_header, mut is_first_record) = (true, false, true);
         while reader.read_record(&mut record)? {
             let describe_line = || format!("line {}", record.line_number);
             let is_header = may_be_header && self.header.is_equal_to(&record, self.rules.is_exported);
@@ -207,6 +208,9 @@ impl Layout {
                 } else if !self.rules.is_exported {
                     self.header.check_distinct(&record).with_context(describe_line)?;
                     may_be_header &= has_header || self.args.columns.len() != 1;
+                }
+                if std::mem::take(&mut is_first_record) && !has_header && self.args.columns.len() > 1 {
+                    self.header.check_first_record(&record).with_context(describe_line)?;
                 }
                 self.check_cell_count(&record).with_context(describe_line)?;
                 consume_record(&record)?;
@@ -317,10 +321,11 @@ impl Layout {
     }
 
     fn convert_exported_record(&self, record: &Record) -> anyhow::Result<SourceRow> {
-        let [key, value, value_base64, expires_at_ms] = EXPORT_COLUMNS.map(|name| {
+        let cells = EXPORT_COLUMNS.map(|name| {
             let cell = record.get_cell(self.header.names.iter().position(|known| known == name)?);
-            Some(cell.text.trim()).filter(|text| cell.form != CellForm::Null && !text.is_empty())
+            Some(cell).filter(|cell| cell.form != CellForm::Null && !cell.text.trim().is_empty())
         });
+        let [key, value, value_base64, expires_at_ms] = cells.map(|cell| cell.map(|cell| cell.text.trim()));
         let key: JsonKey = key.context("the key is empty")?.parse()?;
         let value = value.map(serde_json::from_str).transpose();
         let value = value.context("the column value must hold JSON; for a file of plain records, pass --key COLUMN")?;
@@ -329,6 +334,9 @@ impl Layout {
             value,
             value_base64.map(unescape_text).map(|text| if text == "=" { "" } else { text }.to_owned()),
         )?;
+        // The white space within the quotes of a cell belongs to the value.
+        let value =
+            restore_white_space(value, cells[1].filter(|cell| cell.form == CellForm::Quoted).map(|cell| cell.text));
         let expires_at_ms = expires_at_ms.map(str::parse).transpose().context("invalid expires_at_ms")?;
         Ok(SourceRow { line_number: record.line_number, key: key.0, value, expires_at_ms })
     }

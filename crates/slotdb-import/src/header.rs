@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 
-use super::cell::CellForm;
+use super::cell::{Cell, CellForm};
 use super::decode::parse_utf8;
 use super::notation::{is_marked_header, unescape_text};
 use super::records::{Record, RecordReader};
@@ -166,6 +166,20 @@ impl Header {
             "this may be a record, or the header in another order; import each part of a joined file by itself"
         );
         Ok(())
+    }
+
+    /// Fails if `record`, the first of a file whose names `--columns` gives, has some of them, as a header would whose
+    /// other columns that option renames.
+    pub fn check_first_record(&self, record: &Record) -> anyhow::Result<()> {
+        let is_name =
+            |(name, cell): &(&String, Cell<'_>)| !name.is_empty() && is_equal_ignoring_case(cell.text.trim(), name);
+        match self.names.iter().zip(record.iter_cells()).find(is_name) {
+            Some((name, _)) if !self.compare_cells(record, is_equal_ignoring_case) => bail!(
+                "this may be a record, or a header, because column {name:?} holds its name; replace a header by the \
+                 names of --columns, or put those above a record"
+            ),
+            _ => Ok(()),
+        }
     }
 
     /// Whether `record` has the header's names. If there are several, their order and letter case may differ.

@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
-use slotdb::json::{JsonKey, JsonText, deserialize_present, parse_value_fields};
+use slotdb::json::{JsonKey, JsonText, convert_to_single_line, deserialize_present, parse_value_fields};
 use slotdb::{Key, Value};
 
 use super::cell::quote_cell;
@@ -23,6 +23,8 @@ struct ExportedRow {
     #[serde(default, deserialize_with = "deserialize_present")]
     value: Option<JsonText>,
     value_base64: Option<String>,
+    /// The stored text, if `value` lacks some of its white space.
+    value_text: Option<String>,
     expires_at_ms: Option<u64>,
     /// `slotdb scan --json` prints it. An imported row gets a new version.
     #[serde(default, rename = "version")]
@@ -58,7 +60,7 @@ fn parse_line(line_number: u64, line: &[u8], key_fields: &[String]) -> anyhow::R
     );
     if key_fields.is_empty() {
         let row: ExportedRow = serde_json::from_str(line).map_err(|error| convert_error(&error, line))?;
-        let value = parse_value_fields(row.value, row.value_base64)?;
+        let value = restore_white_space(parse_value_fields(row.value, row.value_base64)?, row.value_text.as_deref());
         return Ok(SourceRow { line_number, key: row.key.0, value, expires_at_ms: row.expires_at_ms });
     }
     let fields: BTreeMap<FieldName<'_>, JsonText<&str>> =
@@ -73,6 +75,19 @@ fn parse_line(line_number: u64, line: &[u8], key_fields: &[String]) -> anyhow::R
     }
     let value = Value::Json(Bytes::copy_from_slice(line.as_bytes()));
     Ok(SourceRow { line_number, key: Key::from_encoded(encoded_key.into()), value, expires_at_ms: None })
+}
+
+/// Returns `text` if it is `value` with other line breaks and surrounding white space. So an edited `value` counts.
+pub(super) fn restore_white_space(value: Value, text: Option<&str>) -> Value {
+    match (&value, text) {
+        (Value::Json(json), Some(text))
+            if convert_to_single_line(text.as_bytes()) == convert_to_single_line(json)
+                && serde_json::from_str::<IgnoredAny>(text).is_ok() =>
+        {
+            Value::Json(Bytes::copy_from_slice(text.as_bytes()))
+        }
+        _ => value,
+    }
 }
 
 /// Replaces the parser's line number, which is always 1, with a hint.

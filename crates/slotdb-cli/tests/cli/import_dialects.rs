@@ -195,6 +195,25 @@ fn a_header_is_never_a_record_and_a_record_never_the_header() {
 }
 
 #[test]
+fn first_line_with_some_names_of_columns_is_refused() {
+    let fixture = Fixture::start(&["t"]);
+    for (format, input) in [
+        ("csv", "id,total\n1,9800\n"),
+        ("csv", "\"ID\",\"total\"\n\"1\",\"9800\"\n"),
+        ("csv", "order,cents\n1,9800\n"),
+        ("postgres-text", "id\ttotal\n1\t9800\n"),
+    ] {
+        let command_line = format!("import t - --key id --columns id,cents --format {format}");
+        fixture
+            .run_with_input(&command_line, input.as_bytes())
+            .expect_error("line 1: this may be a record, or a header");
+    }
+    assert_eq!(fixture.export_table("t").stdout, "");
+    let values = fixture.import_values("--format csv --columns id,name", b"id,name\nid,Ida\n");
+    assert_eq!(values, json!([{ "id": "id", "name": "Ida" }]));
+}
+
+#[test]
 fn second_header_of_joined_dumps_is_refused() {
     let fixture = Fixture::start(&["t"]);
     for (format, delimiter) in

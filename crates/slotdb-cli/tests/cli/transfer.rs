@@ -75,6 +75,32 @@ fn export_round_trips_in_both_formats() {
 }
 
 #[test]
+fn export_keeps_the_white_space_of_values() {
+    let fixture = Fixture::start(&["source", "jsonl", "csv", "edited"]);
+    let texts = ["{\n \"a\": 1\n}", "[1,\r\n2]\r\n", " 1 ", "\t\"a\"\n", "[1,\r2]"];
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let database = runtime.block_on(slotdb::Database::connect(fixture.server.addresses.split(','))).unwrap();
+    let values = texts.map(|text| slotdb::Value::Json(text.into()));
+    for (key, value) in (0..).zip(values.clone()) {
+        assert!(runtime.block_on(database.transaction().put("source", key, value).commit()).unwrap().is_committed());
+    }
+    let read_values = |table| {
+        let page = runtime.block_on(database.scan(slotdb::Scan::new(table, slotdb::KeyRange::all()))).unwrap();
+        Vec::from_iter(page.rows.into_iter().map(|row| row.value))
+    };
+    assert_eq!(read_values("source"), values);
+    for format in ["jsonl", "csv"] {
+        fixture.run_command(&format!("export source rows.{format}")).expect_exit_code(0);
+        fixture.run_command(&format!("import {format} rows.{format}")).expect_exit_code(0);
+        assert_eq!(read_values(format), values, "{format}");
+    }
+    let mut edited_row = fixture.export_table("source").parse_lines().remove(0);
+    edited_row["value"]["a"] = json!(2);
+    fixture.run_with_input("import edited -", edited_row.to_string().as_bytes()).expect_exit_code(0);
+    assert_eq!(read_values("edited"), [json!({ "a": 2 }).into()]);
+}
+
+#[test]
 fn csv_as_spreadsheets_save_it_gives_the_same_rows() {
     let clean = "id,name,price\n7,\"Zoë, B\",1234.5\n007,,\n";
     let utf16: Vec<u8> = format!("\u{feff}{clean}").encode_utf16().flat_map(u16::to_le_bytes).collect();

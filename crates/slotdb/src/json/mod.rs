@@ -20,7 +20,9 @@ pub use key::{JsonBound, JsonKey};
 pub use mirror::JsonMirrorStatus;
 pub use object::{FromObject, deserialize_present};
 pub use page::{JsonPage, write_page_fields};
-pub use results::{JsonConflict, JsonFailedCheck, JsonRow, JsonValue, JsonVerdict, estimate_row_bytes};
+pub use results::{
+    JsonConflict, JsonFailedCheck, JsonRow, JsonValue, JsonVerdict, convert_to_single_line, estimate_row_bytes,
+};
 pub use transaction::{JsonTransaction, parse_update_fields, parse_value_fields};
 pub use watch::{JsonChange, JsonChangeSet, JsonWatchRanges};
 pub use writer::{JsonObject, ObjectWriter, append_array, append_object};

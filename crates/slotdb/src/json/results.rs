@@ -20,18 +20,21 @@ pub struct JsonValue(pub Value);
 impl JsonValue {
     /// The field's name and its JSON text.
     fn get_field(&self) -> (&'static str, Cow<'_, [u8]>) {
-        let text = match &self.0 {
-            Value::Bytes(bytes) => {
-                return ("value_base64", format!("\"{}\"", encode_base64(bytes)).into_bytes().into());
-            }
-            Value::Json(text) => text.trim_ascii(),
-        };
-        if memchr::memchr2(b'\n', b'\r', text).is_none() {
-            return ("value", text.into());
+        match &self.0 {
+            Value::Bytes(bytes) => ("value_base64", format!("\"{}\"", encode_base64(bytes)).into_bytes().into()),
+            Value::Json(text) => ("value", convert_to_single_line(text)),
         }
-        // In valid JSON, a line break can only be white space between tokens.
-        ("value", text.iter().map(|&byte| if matches!(byte, b'\n' | b'\r') { b' ' } else { byte }).collect())
     }
+}
+
+/// Trims `json`, and replaces each CR and LF by a space.
+pub fn convert_to_single_line(json: &[u8]) -> Cow<'_, [u8]> {
+    let text = json.trim_ascii();
+    if memchr::memchr2(b'\n', b'\r', text).is_none() {
+        return text.into();
+    }
+    // In valid JSON, a line break can only be white space between tokens.
+    text.iter().map(|&byte| if matches!(byte, b'\n' | b'\r') { b' ' } else { byte }).collect()
 }
 
 impl JsonObject for JsonValue {

@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use slotdb::json::{JsonKey, JsonObject, JsonValue, append_object, estimate_row_bytes};
+use slotdb::json::{JsonKey, JsonObject, JsonValue, append_object, convert_to_single_line, estimate_row_bytes};
 use slotdb::{Consistency, Database, Error, Pages, Position, RefusalReason, Row, Scan, Value};
 use slotdb_flags::SnapshotArgs;
 
@@ -111,7 +111,13 @@ fn encode_json_lines(rows: Vec<Row>) -> anyhow::Result<Vec<u8>> {
     for Row { key, value, expires_at, .. } in rows {
         append_object(&mut text, |object| {
             object.add_field("key", JsonKey(key))?;
-            JsonValue(value).write_fields(object)?;
+            let value = JsonValue(value);
+            value.write_fields(object)?;
+            if let Value::Json(json) = &value.0
+                && *convert_to_single_line(json) != **json
+            {
+                object.add_field("value_text", String::from_utf8_lossy(json))?;
+            }
             object.add_optional_field("expires_at_ms", expires_at.map(|time| time.0))
         })?;
         text.push(b'\n');
@@ -126,17 +132,22 @@ fn encode_csv(rows: Vec<Row>, has_header: bool) -> anyhow::Result<Vec<u8>> {
     }
     for Row { key, value, expires_at, .. } in rows {
         let (json, base64) = match &value {
-            Value::Json(json) => (json.trim_ascii(), String::new()),
+            Value::Json(json) => (&json[..], String::new()),
             Value::Bytes(bytes) if bytes.is_empty() => (&[][..], escape_text("=").into_owned()),
             Value::Bytes(bytes) => (&[][..], escape_text(&BASE64_STANDARD.encode(bytes)).into_owned()),
         };
         let expires_at_ms = expires_at.map(|time| time.0.to_string()).unwrap_or_default();
-        writer.write_record([
-            &serde_json::to_vec(&JsonKey(key))?,
-            json,
-            base64.as_bytes(),
-            expires_at_ms.as_bytes(),
-        ])?;
+        let key = serde_json::to_vec(&JsonKey(key))?;
+        let cells = [&key, json, base64.as_bytes(), expires_at_ms.as_bytes()];
+        if json.trim_ascii().len() == json.len() {
+            writer.write_record(cells)?;
+        } else {
+            // An import trims an unquoted cell.
+            let mut quoting_writer =
+                csv::WriterBuilder::new().quote_style(csv::QuoteStyle::Always).from_writer(writer.into_inner()?);
+            quoting_writer.write_record(cells)?;
+            writer = csv::Writer::from_writer(quoting_writer.into_inner()?);
+        }
     }
     Ok(writer.into_inner()?)
 }
