@@ -1,12 +1,13 @@
 """A statement stops when it is told to, delays no other connection, and keeps the process near its memory limit."""
 
+import json
 import os
 import re
 import signal
 import subprocess
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import psycopg
@@ -17,6 +18,7 @@ from harness.servers import ENVIRONMENT, SLOTDB_SQL, TIMEOUT_SECONDS, run_server
 
 ROWS = "(SELECT i, i % 2 AS k FROM generate_series(1, 1000000) i)"
 LONG_LIST = ", ".join(f"i + {number}" for number in range(8000))
+RANDOM_TEXT = "SELECT string_agg((i * i % 20011 % 2)::text, '') FROM generate_series(1, 20000) i"
 # Each takes many minutes, in one step of an operator or of the planner.
 ENDLESS_QUERIES = {
     "hash join": f"SELECT count(*) FROM {ROWS} a JOIN {ROWS} b ON a.k = b.k AND a.i < b.i AND a.i > b.i",
@@ -25,6 +27,8 @@ ENDLESS_QUERIES = {
     "semi join": f"SELECT count(*) FROM {ROWS} a WHERE EXISTS (SELECT 1 FROM {ROWS} b WHERE a.k = b.k)",
     "anti join": f"SELECT count(*) FROM {ROWS} a WHERE k NOT IN (SELECT k FROM {ROWS} b)",
     "function": "SELECT max(regexp_replace(i || repeat('x', 10000), 'x', '', 'g')) FROM generate_series(1, 8000) i",
+    "pattern": f"SELECT repeat(({RANDOM_TEXT}), 700) ~ '1.{{250}}.{{250}}2'",
+    "parsing": "SELECT " + "CAST(" * 40,
     "planning": f"WITH w AS (SELECT i FROM generate_series(1, 2) i WHERE 0 IN ({LONG_LIST})) "
     + " UNION ALL ".join(["SELECT i FROM w"] * 120),
 }
@@ -107,9 +111,10 @@ LARGE_QUERIES = {
     "distinct integers": f"SELECT count(DISTINCT i) FROM {SERIES}",
     "distinct text": f"SELECT count(DISTINCT lpad(i::text, 200)) FROM {SERIES}",
     "distinct text in groups": f"SELECT count(DISTINCT lpad(i::text, 200)) FROM {SERIES} GROUP BY i % 10",
+    "distinct text in many groups": f"SELECT count(DISTINCT i::text) FROM {SERIES} GROUP BY i",
+    "wide aggregate": f"SELECT {', '.join(f'max({number}.5)' for number in range(1000))} FROM {SERIES} GROUP BY i",
     "distinct decimals": f"SELECT sum(DISTINCT i * 0.5) FROM {SERIES}",
     "ordered aggregate": f"SELECT string_agg(lpad(i::text, 200), '' ORDER BY i) FROM {SERIES}",
-    "wide rows": f"SELECT {', '.join(f'{number}.5' for number in range(1600))} FROM {SERIES}",
     "plan": ENDLESS_QUERIES["planning"],
 }
 
@@ -161,11 +166,29 @@ def test_a_statement_that_needs_more_memory_fails(capped_connection, name):
     assert capped_connection.execute("SELECT 1").fetchall() == [(1,)]
 
 
-def test_a_filter_passes_wide_rows_on(capped_connection):
-    rows = "SELECT i, repeat('x', 2000) || i AS text FROM generate_series(1, 50000) i"
-    assert capped_connection.execute(f"SELECT max(length(text)) FROM ({rows}) t WHERE i % 2 = 0").fetchall() == [
-        (2005,)
-    ]
+def test_a_filter_collects_no_wide_rows(capped_connection, cluster):
+    cluster.run_command("create-table", "wide_rows")
+    lines = "".join(json.dumps({"id": key, "text": f"{key:08}" * 5000}) + "\n" for key in range(6000))
+    cluster.run_command("import", "wide_rows", "-", "--format=jsonl", "--key=id", input_text=lines)
+    query = "SELECT count(*), max(length(text)) FROM wide_rows WHERE id % 10 > 0"
+    assert capped_connection.execute(query).fetchall() == [(5400, 40000)]
+
+
+def test_distinct_text_takes_little_memory_for_each_group(capped_connection):
+    counts = "SELECT count(DISTINCT (i % 3)::text) AS n FROM generate_series(0, 99999) i GROUP BY i / 5"
+    assert capped_connection.execute(f"SELECT n, count(*) FROM ({counts}) t GROUP BY 1").fetchall() == [(3, 20000)]
+
+
+@pytest.mark.parametrize("tables", ["{outputs} FROM {series}", "* FROM (SELECT {outputs}) t, {series}"])
+def test_wide_rows_come_in_small_batches(capped_connection, tables):
+    outputs = ", ".join(f"{number}.5 AS c{number}" for number in range(1600))
+    with closing(capped_connection.cursor().stream("SELECT " + tables.format(outputs=outputs, series=SERIES))) as rows:
+        assert next(rows)[1599] == 1599.5
+
+
+def test_trimming_by_a_large_set_ends(capped_connection):
+    query = "SELECT btrim(repeat('a', 3000000) || 'c', repeat('b', 3000000) || 'a')"
+    assert capped_connection.execute(query).fetchall() == [("c",)]
 
 
 def test_prepared_statements_count_toward_the_memory_limit(capped_connection):

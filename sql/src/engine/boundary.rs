@@ -1,4 +1,4 @@
-//! An operator between the others, with five jobs.
+//! An operator between the others, with six jobs.
 //!
 //! - It hides which columns are constant or equal. DataFusion would keep that knowledge across an outer join or a
 //!   rollup, which add NULLs, and omit sort keys by it.
@@ -7,17 +7,18 @@
 //! - It counts the text of a batch against the memory limit. Text is stored as views, so a constant or a joined row is
 //!   stored once, but a sort, a group or a file writer copies it for each row, and counts that only afterwards.
 //! - It counts the whole input of a window, whose operator counts nothing and may buffer all of it.
+//! - It splits the batches that a wide operator reads.
 //! - It calls [`check_limits`] for each batch, and whenever the planner rebuilds it.
 
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray};
+use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::config::ConfigOptions;
-use datafusion::error::Result;
+use datafusion::error::{DataFusionError, Result};
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::EquivalenceProperties;
@@ -25,7 +26,7 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PhysicalExpr, PlanProperties};
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::limits::check_limits;
 
@@ -84,11 +85,17 @@ impl PhysicalOptimizerRule for CountWindowInputs {
                     properties,
                     keeps_order: true,
                     window_function_count,
+                    max_row_count: None,
                 }) as _))
             })
         };
         Ok(plan.transform_up(count_input)?.data)
     }
+}
+
+pub fn split_batches(input: Arc<dyn ExecutionPlan>, max_row_count: usize) -> Arc<dyn ExecutionPlan> {
+    let (properties, max_row_count) = (input.properties().clone(), Some(max_row_count));
+    Arc::new(BoundaryExec { input, properties, keeps_order: true, window_function_count: None, max_row_count })
 }
 
 fn count_text_bytes(array: &ArrayRef) -> usize {
@@ -113,6 +120,8 @@ struct BoundaryExec {
     keeps_order: bool,
     /// Set if a window reads this operator.
     window_function_count: Option<usize>,
+    /// Set if this operator only splits batches.
+    max_row_count: Option<usize>,
 }
 
 impl BoundaryExec {
@@ -120,7 +129,7 @@ impl BoundaryExec {
         let orderings = input.properties().equivalence_properties().oeq_class().iter().filter(|_| keeps_order).cloned();
         let orderings = EquivalenceProperties::new_with_orderings(input.schema(), orderings);
         let properties = Arc::new(PlanProperties::clone(input.properties()).with_eq_properties(orderings));
-        Arc::new(Self { input, properties, keeps_order, window_function_count: None })
+        Arc::new(Self { input, properties, keeps_order, window_function_count: None, max_row_count: None })
     }
 }
 
@@ -161,7 +170,7 @@ impl ExecutionPlan for BoundaryExec {
     fn with_new_children(self: Arc<Self>, mut children: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
         check_limits()?;
         let input = children.remove(0);
-        Ok(match self.window_function_count {
+        Ok(match self.window_function_count.or(self.max_row_count) {
             Some(_) => Arc::new(Self { properties: input.properties().clone(), input, ..*self }),
             None => Self::wrap(input, self.keeps_order),
         })
@@ -173,6 +182,18 @@ impl ExecutionPlan for BoundaryExec {
             check_limits()?;
             batch
         });
+        if let Some(max_row_count) = self.max_row_count {
+            let split_batch = move |batch: RecordBatch| {
+                stream::iter((0..batch.num_rows()).step_by(max_row_count).map(move |start| {
+                    check_limits()?;
+                    Ok::<_, DataFusionError>(batch.slice(start, max_row_count.min(batch.num_rows() - start)))
+                }))
+            };
+            return Ok(Box::pin(RecordBatchStreamAdapter::new(
+                self.schema(),
+                batches.map_ok(split_batch).try_flatten(),
+            )));
+        }
         if let Some(function_count) = self.window_function_count {
             let reservation = MemoryConsumer::new("the rows of a window").register(context.memory_pool());
             let batches = batches.map(move |batch| {

@@ -1,4 +1,5 @@
-//! Adds calls of [`check_limits`] to the operators that can compute for long between two batches.
+//! Adds calls of [`check_limits`] to the operators that can compute for long between two batches, and bounds
+//! the size of a batch.
 
 use std::fmt;
 use std::sync::Arc;
@@ -12,13 +13,18 @@ use datafusion::error::Result;
 use datafusion::logical_expr::{Accumulator, ColumnarValue, JoinType};
 use datafusion::physical_expr::expressions::{Column, lit};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec, NestedLoopJoinExecBuilder};
 use datafusion::physical_plan::projection::{ProjectionExec, ProjectionExpr};
 use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
 
+use super::boundary::split_batches;
 use crate::limits::check_limits;
+
+/// What an operator may build from one batch. Only one with more than 64 columns gets fewer rows than the default.
+const MAX_BATCH_VALUES: usize = 1 << 19;
 
 /// Must run last, since the other rules do not see through its expressions.
 #[derive(Debug)]
@@ -33,9 +39,33 @@ impl PhysicalOptimizerRule for InsertCheckpoints {
         true
     }
 
-    fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _config: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(plan.transform_up(insert_checkpoints)?.data)
+    fn optimize(&self, plan: Arc<dyn ExecutionPlan>, config: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {
+        let plan = plan.transform_up(insert_checkpoints)?.data;
+        Ok(plan.transform_up(|node| split_wide_input(node, config.execution.batch_size.get()))?.data)
     }
+}
+
+/// The rows of a batch from which `node` builds at most [`MAX_BATCH_VALUES`].
+pub fn compute_max_row_count(node: &Arc<dyn ExecutionPlan>) -> usize {
+    let set_count = node.downcast_ref::<AggregateExec>().map_or(1, |aggregate| aggregate.group_expr().groups().len());
+    (MAX_BATCH_VALUES / (node.schema().fields().len() * set_count).max(1)).max(1)
+}
+
+/// These operators build as many rows as their last input has. The others follow the session's batch size.
+fn split_wide_input(node: Arc<dyn ExecutionPlan>, batch_size: usize) -> Result<Transformed<Arc<dyn ExecutionPlan>>> {
+    let max_row_count = compute_max_row_count(&node);
+    if max_row_count >= batch_size || !["AggregateExec", "CrossJoinExec", "ProjectionExec"].contains(&node.name()) {
+        return Ok(Transformed::no(node));
+    }
+    let mut input_count = node.children().len();
+    node.map_children(|input| {
+        input_count -= 1;
+        Ok(if input_count == 0 {
+            Transformed::yes(split_batches(input, max_row_count))
+        } else {
+            Transformed::no(input)
+        })
+    })
 }
 
 fn insert_checkpoints(node: Arc<dyn ExecutionPlan>) -> Result<Transformed<Arc<dyn ExecutionPlan>>> {

@@ -7,6 +7,8 @@ mod binder;
 mod boundary;
 mod catalog;
 mod checkpoints;
+mod dialect;
+mod distinct_count;
 mod execution;
 mod operators;
 mod optimizer;
@@ -217,7 +219,7 @@ impl QueryPlan {
 
     pub async fn execute(self, parameters: &[ScalarValue]) -> Result<QueryOutput> {
         let plan = self.state.create_physical_plan(&self.bind_parameters(parameters)?).await?;
-        Ok(QueryOutput { schema: plan.schema(), batches: execution::execute_plan(plan, self.state.task_ctx()) })
+        Ok(QueryOutput { schema: plan.schema(), batches: execution::execute_plan(plan, (&self.state).into()) })
     }
 }
 

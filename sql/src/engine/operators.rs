@@ -57,8 +57,10 @@ pub fn has_all_columns(schema: &DFSchema, expression: &Expr) -> bool {
 
 /// `find_value` returns the replacement of a column, if it has one.
 pub fn replace_columns(expression: Expr, find_value: impl Fn(&Column) -> Option<Expr>) -> Result<Expr> {
-    let replace_column =
-        |part: Expr| Ok(part.try_as_col().and_then(&find_value).map_or(Transformed::no(part), Transformed::yes));
+    let replace_column = |part: Expr| {
+        check_limits()?;
+        Ok(part.try_as_col().and_then(&find_value).map_or(Transformed::no(part), Transformed::yes))
+    };
     Ok(expression.transform_up(replace_column)?.data)
 }
 

@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{Expr, Select, Statement, Visit, Visitor};
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
+use super::dialect::CheckedDialect;
 use super::syntax::{find_catalog_tokens, rewrite_catalog_statement, rewrite_statement};
 use crate::error::{ErrorKind, Result, SqlError};
+use crate::limits::check_limits;
 
 pub const MAX_STATEMENT_BYTES: usize = 256 << 10;
-/// Planning cannot be cancelled, and its time grows faster than these.
+/// The time of planning grows faster than these.
 const MAX_EXPRESSION_DEPTH: usize = 256;
 pub(super) const MAX_TABLE_COUNT: usize = 256;
 
@@ -28,13 +29,14 @@ pub fn parse_statements(text: &str) -> Result<Vec<ParsedStatement>> {
         let message = format!("the statement has {} bytes; the limit is {MAX_STATEMENT_BYTES}", text.len());
         return Err(ErrorKind::TooComplex.with_message(message));
     }
-    let create_parser = || Parser::new(&PostgreSqlDialect {}).try_with_sql(text);
+    let create_parser = || Parser::new(&CheckedDialect).try_with_sql(text);
     let catalog_tokens = find_catalog_tokens(create_parser()?.into_tokens().into_iter().map(|token| token.token));
     let uses_catalog = catalog_tokens.is_some();
     let statements = match catalog_tokens {
-        Some(tokens) => Parser::new(&PostgreSqlDialect {}).with_tokens(tokens).parse_statements()?,
-        None => create_parser()?.parse_statements()?,
+        Some(tokens) => Parser::new(&CheckedDialect).with_tokens(tokens).parse_statements(),
+        None => create_parser()?.parse_statements(),
     };
+    check_limits()?;
     let inspect_statement = |mut syntax: Statement| {
         let mut inspector = Inspector::default();
         if let ControlFlow::Break(error) = syntax.visit(&mut inspector) {
@@ -46,7 +48,7 @@ pub fn parse_statements(text: &str) -> Result<Vec<ParsedStatement>> {
         rewrite_statement(&mut syntax)?;
         Ok(ParsedStatement { syntax, uses_catalog, unqualified_names: inspector.unqualified_names })
     };
-    statements.into_iter().map(inspect_statement).collect()
+    statements?.into_iter().map(inspect_statement).collect()
 }
 
 impl ParsedStatement {

@@ -3,6 +3,7 @@
 mod catalog;
 mod json;
 mod kernel;
+mod matcher;
 mod numeric;
 mod pattern;
 mod signatures;

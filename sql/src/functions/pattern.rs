@@ -1,12 +1,10 @@
-//! `LIKE`, and the regular expressions that mean the same to PostgreSQL and to the `regex` crate.
+//! `LIKE`, and the regular expressions that mean the same to PostgreSQL and to the `regex` crates.
 
 use std::cell::RefCell;
 use std::iter::Peekable;
-use std::rc::Rc;
 use std::str::Chars;
 
-use regex::{NoExpand, Regex, RegexBuilder};
-
+use super::matcher::Matcher;
 use super::text::check_length;
 use super::{fail, refuse};
 use crate::error::Result;
@@ -24,38 +22,47 @@ pub enum Syntax {
 }
 
 thread_local! {
-    static CACHE: RefCell<Vec<(Syntax, String, Rc<Regex>)>> = RefCell::default();
+    static CACHE: RefCell<Vec<(Syntax, String, Matcher)>> = RefCell::default();
 }
 
 pub fn is_match(text: &str, pattern: &str, syntax: Syntax) -> Result<bool> {
-    Ok(compile_pattern(pattern, syntax)?.is_match(text))
+    use_matcher(pattern, syntax, |matcher| matcher.is_match(text))
 }
 
 pub fn replace_matches(text: &str, pattern: &str, replacement: &str, flags: &str) -> Result<String> {
     if replacement.contains('\\') || !matches!(flags, "" | "g") {
         return refuse("regexp_replace supports only the flag 'g', and no backslash in its replacement");
     }
-    let regex = compile_pattern(pattern, Syntax::ReplacedRegex)?;
-    let max_count = if flags == "g" { usize::MAX } else { 1 };
-    check_length(text.len() + regex.find_iter(text).take(max_count).count() * replacement.len())?;
-    Ok(regex.replacen(text, max_count, NoExpand(replacement)).into_owned())
+    use_matcher(pattern, Syntax::ReplacedRegex, |matcher| {
+        let (mut result, mut offset) = (String::new(), 0);
+        // No match is empty, so `offset` is 0 only before the first.
+        while (flags == "g" || offset == 0)
+            && let Some(range) = matcher.find_match(text, offset)?
+        {
+            result.extend([&text[offset..range.start], replacement]);
+            offset = range.end;
+            check_length(result.len())?;
+        }
+        check_length(result.len() + text.len() - offset)?;
+        Ok(result + &text[offset..])
+    })
 }
 
-fn compile_pattern(pattern: &str, syntax: Syntax) -> Result<Rc<Regex>> {
+fn use_matcher<T>(pattern: &str, syntax: Syntax, search: impl FnOnce(&mut Matcher) -> Result<T>) -> Result<T> {
     CACHE.with_borrow_mut(|cache| {
-        if let Some((.., regex)) = cache.iter().find(|entry| entry.0 == syntax && entry.1 == pattern) {
-            return Ok(regex.clone());
+        if let Some((.., matcher)) = cache.iter_mut().find(|entry| entry.0 == syntax && entry.1 == pattern) {
+            return search(matcher);
         }
         if pattern.len() > MAX_PATTERN_BYTES {
             return refuse(format!("a pattern has {} bytes; the limit is {MAX_PATTERN_BYTES}", pattern.len()));
         }
         let source = if syntax == Syntax::Like { translate_like(pattern)? } else { translate_regex(pattern, syntax)? };
-        let Ok(regex) = RegexBuilder::new(&source).dot_matches_new_line(true).size_limit(1 << 20).build() else {
+        let Some(matcher) = Matcher::new(&source) else {
             return fail(format!("the pattern '{pattern:.60}' is invalid or too large"));
         };
         cache.truncate(CACHED_PATTERN_COUNT - 1);
-        cache.insert(0, (syntax, pattern.to_owned(), Rc::new(regex)));
-        Ok(cache[0].2.clone())
+        cache.insert(0, (syntax, pattern.to_owned(), matcher));
+        search(&mut cache[0].2)
     })
 }
 

@@ -1,5 +1,7 @@
 //! Text, as in PostgreSQL with the locale `C.UTF-8`, and bytes.
 
+use datafusion::common::HashSet;
+
 use super::{fail, refuse};
 use crate::error::{ErrorKind, Result};
 
@@ -75,6 +77,12 @@ pub fn take_substring(text: &str, start: i32, length: Option<i32>) -> Result<&st
         None => text,
     };
     Ok(split_at(text, start.max(0)).1)
+}
+
+/// A linear search of `set` for each character of a text would take the product of their lengths.
+pub fn create_membership_test(set: &str) -> impl Fn(char) -> bool {
+    let characters = HashSet::<char>::from_iter(set.chars());
+    move |character| characters.contains(&character)
 }
 
 pub fn find_position(text: &str, part: &str) -> i32 {

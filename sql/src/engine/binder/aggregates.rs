@@ -16,6 +16,7 @@ use datafusion::scalar::ScalarValue;
 use super::expressions::create_case;
 use super::{Binder, Scope};
 use crate::engine::checkpoints::CheckedAccumulator;
+use crate::engine::distinct_count::DistinctTextCounter;
 use crate::engine::operators::remove_duplicates;
 use crate::error::{ErrorKind, Result};
 use crate::functions::{AGGREGATES, NumericType, Operation, SqlType, WINDOW_VALUE_CHECKS, refuse};
@@ -45,7 +46,10 @@ impl Binder<'_> {
             // PostgreSQL removes duplicates by sorting.
             parameters.order_by.push(self.copy_operand(&parameters.args[0])?.sort(true, false));
         }
-        if !parameters.order_by.is_empty() {
+        let counts_distinct_text = parameters.distinct
+            && call.func.name() == "count"
+            && matches!(scope.get_type(&parameters.args[0])?, Some(SqlType::Text | SqlType::Bytea));
+        if counts_distinct_text || !parameters.order_by.is_empty() {
             call.func = Arc::new(UnorderedAggregate(call.func).into());
         }
         let operands =
@@ -173,7 +177,8 @@ impl Binder<'_> {
 }
 
 /// Hides what DataFusion knows about the order of an aggregate. It would misplace the leading NULLs of a running `min`
-/// or `max`, which it takes for sorted, and give one `string_agg` the order of another.
+/// or `max`, which it takes for sorted, and give one `string_agg` the order of another. It also replaces the
+/// accumulators that would ignore the limits of a statement.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct UnorderedAggregate(Arc<AggregateUDF>);
 
@@ -208,6 +213,10 @@ impl AggregateUDFImpl for UnorderedAggregate {
     }
 
     fn accumulator(&self, arguments: AccumulatorArgs<'_>) -> Result<Box<dyn Accumulator>, DataFusionError> {
+        if arguments.is_distinct && self.name() == "count" {
+            let counter = DistinctTextCounter::new(arguments.expr_fields[0].data_type().clone());
+            return Ok(Box::new(CheckedAccumulator(Box::new(counter))));
+        }
         Ok(Box::new(CheckedAccumulator(self.0.accumulator(arguments)?)))
     }
 
