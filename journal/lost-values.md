@@ -23,6 +23,7 @@ No test can tell a dead writer from a paused one, so there is a timeout. It is 4
 A writer that is still a member and does not answer holds the checkpoint for as long as that lasts.
 
 A command on the bucket cannot ask the nodes. It waits for their next checkpoint, and for 45 s if there is none, once for all segments.
+That alone was wrong for a running source: on real processes `mirror add` gave up 1 s before the nodes decided, so a writer that returned in between would have saved the value only for the source. While the lease changes, it waits three times as long.
 
 ## Index entries
 

@@ -206,7 +206,7 @@ impl<B: HistoryBucket> HistoryScanner<B> {
                 policy.iter().for_each(ScanLossPolicy::restart_timeout);
                 (self.newest, self.source) = (Arc::new(record), None);
             }
-            (None, Some(policy)) => policy.wait_for_retry(&self.client, name).await,
+            (None, Some(policy)) => policy.wait_for_retry(&self.client, name).await?,
             (None, None) => return Err(error),
         }
         Ok(())

@@ -5,15 +5,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use slotdb_checkpoint::{LossPolicy, SEGMENT_LOSS_TIMEOUT};
+use slotdb_checkpoint::{LossPolicy, SEGMENT_LOSS_TIMEOUT, StorageError};
 use slotdb_format::segment::SegmentName;
+use slotdb_format::store::ObjectName;
 
 use crate::ports::HistoryBucket;
 
 /// The number of reads of a segment, and of the newest checkpoint, during the timeout.
 const ATTEMPT_COUNT: u32 = 45;
 const RETRY_INTERVAL: Duration = SEGMENT_LOSS_TIMEOUT.checked_div(ATTEMPT_COUNT).expect("the count is positive");
+/// Running nodes start their own timeout later, and again if the checkpointer changes. They may still find a copy.
+const RUNNING_NODE_FACTOR: u32 = 3;
 
 /// Clones share their state.
 #[derive(Clone, Default)]
@@ -24,21 +28,37 @@ struct Losses {
     names: BTreeSet<SegmentName>,
     /// Since the last new checkpoint. It counts for all segments, since they precede the scan's goal.
     attempt_count: u32,
+    /// As of the last attempt.
+    lease: Option<Bytes>,
+    has_running_node: bool,
+}
+
+impl Losses {
+    fn record_attempt(&mut self, lease: Option<Bytes>) {
+        self.has_running_node |= self.attempt_count > 0 && lease != self.lease;
+        (self.attempt_count, self.lease) = (self.attempt_count + 1, lease);
+    }
+
+    fn has_timed_out(&self) -> bool {
+        self.attempt_count >= ATTEMPT_COUNT * if self.has_running_node { RUNNING_NODE_FACTOR } else { 1 }
+    }
 }
 
 impl ScanLossPolicy {
     /// A read has missed `name`, and a later one has found no new checkpoint. Returns when the next attempt is due.
-    pub async fn wait_for_retry(&self, client: &impl HistoryBucket, name: SegmentName) {
-        let attempt_count = self.0.lock().attempt_count;
-        if attempt_count >= ATTEMPT_COUNT {
+    pub async fn wait_for_retry(&self, client: &impl HistoryBucket, name: SegmentName) -> Result<(), StorageError> {
+        if self.0.lock().has_timed_out() {
             self.0.lock().names.insert(name);
-            return;
+            return Ok(());
         }
-        if attempt_count == 0 {
-            tracing::warn!(segment = %name, timeout = ?SEGMENT_LOSS_TIMEOUT, "waiting for a missing or damaged segment");
-        }
+        let lease = client.get_object(&ObjectName::Lease.to_string()).await?;
         client.start_timer(RETRY_INTERVAL).await;
-        self.0.lock().attempt_count += 1;
+        let mut losses = self.0.lock();
+        if losses.attempt_count == 0 {
+            tracing::warn!(segment = %name, "waiting for a missing or damaged segment, or for a checkpoint with its values");
+        }
+        losses.record_attempt(lease.map(|object| object.bytes));
+        Ok(())
     }
 
     /// A new checkpoint shows that nodes are running, and they may have a copy.
@@ -50,5 +70,23 @@ impl ScanLossPolicy {
 impl LossPolicy for ScanLossPolicy {
     fn record_miss(&self, name: SegmentName) -> bool {
         self.0.lock().names.contains(&name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scan_outwaits_the_checkpointer_only_if_a_node_renews_the_lease() {
+        let count_attempts = |get_lease: fn(u32) -> Option<Bytes>| {
+            let mut losses = Losses::default();
+            while !losses.has_timed_out() {
+                losses.record_attempt(get_lease(losses.attempt_count));
+            }
+            losses.attempt_count
+        };
+        assert_eq!([count_attempts(|_| None), count_attempts(|_| Some("lease".into()))], [ATTEMPT_COUNT; 2]);
+        assert_eq!(count_attempts(|count| Some((count / 3).to_string().into())), RUNNING_NODE_FACTOR * ATTEMPT_COUNT);
     }
 }

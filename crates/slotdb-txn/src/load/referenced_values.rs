@@ -12,7 +12,7 @@ use slotdb_lsm::LoadError;
 use slotdb_lsm::segments::{ValueRequest, ValueSource};
 
 use super::value_need::create_valueless_record;
-use super::{Deferred, Loader, ValueNeed};
+use super::{Deferred, LoadRequest, Loader, ValueNeed};
 use crate::StateView;
 use crate::base_reads::select_load_priority;
 
@@ -70,12 +70,14 @@ impl Loader<'_> {
     pub fn has_loaded_values(&self) -> bool {
         self.loaded.0.as_ref().is_some_and(|data| !data.values.values.is_empty() && !data.is_truncated)
     }
+}
 
+impl LoadRequest {
     /// The rows whose values are missing although an earlier load has read those of all rows that its attempt asked for.
     /// They have usually been written since.
-    pub fn iter_rewritten_rows(&self) -> impl Iterator<Item = KeyHash> {
-        let is_repeat = self.loaded.0.as_ref().is_some_and(|data| data.values.has_row_value && !data.is_truncated);
-        let missing = if is_repeat { &self.needs.values.missing[..] } else { &[] };
+    pub(crate) fn iter_rewritten_rows(&self) -> impl Iterator<Item = KeyHash> {
+        let is_repeat = self.0.previous.0.as_ref().is_some_and(|data| data.values.has_row_value && !data.is_truncated);
+        let missing = if is_repeat { &self.0.needs.values.missing[..] } else { &[] };
         missing.iter().filter_map(|request| request.row.as_ref()).map(|(key, _)| KeyHash::new(key.keyspace, &key.key))
     }
 }

@@ -8,7 +8,7 @@ use slotdb_format::segment::SEGMENT_LIFETIME_MS;
 use slotdb_format::time::Timestamp;
 
 use super::rows::is_indexed;
-use crate::Catalog;
+use crate::{Catalog, LoadRequest, Sequencer};
 
 /// The rows whose values an intent may read, once one of them has been written while it loaded others. They are logged
 /// inline for a while, since that intent would otherwise wait for as long as any is written more often than a load takes.
@@ -20,13 +20,24 @@ pub(super) struct ContendedRows {
     range_end_times: HashMap<(KeyspaceId, KeyRange), Timestamp>,
 }
 
+impl Sequencer {
+    /// `request` is the next load of `operation`, from an attempt on this sequencer or on a copy of it.
+    pub(crate) fn record_contention(&mut self, request: &LoadRequest, operation: &Operation, time: Timestamp) {
+        if request.iter_rewritten_rows().next().is_some() {
+            let time = self.get_batch_time(time);
+            self.contended_rows.insert_rows(request.iter_rewritten_rows(), time);
+            self.contended_rows.insert_operation(&self.catalog, operation, time);
+        }
+    }
+}
+
 impl ContendedRows {
-    pub fn insert_rows(&mut self, hashes: impl Iterator<Item = KeyHash>, time: Timestamp) {
+    fn insert_rows(&mut self, hashes: impl Iterator<Item = KeyHash>, time: Timestamp) {
         self.end_times.extend(hashes.map(|hash| (hash.0, compute_end_time(time))));
     }
 
     /// Adds the rows whose fields `operation` checks or that it writes, and the ranges that it deletes from indexed tables.
-    pub fn insert_operation(&mut self, catalog: &Catalog, operation: &Operation, time: Timestamp) {
+    fn insert_operation(&mut self, catalog: &Catalog, operation: &Operation, time: Timestamp) {
         let Some(transaction) = operation.get_transaction() else { return };
         let compute_hash =
             |table: &str, key: &Key| Some(KeyHash::new(catalog.get_table(table).ok()?.keyspace, key.as_bytes()));

@@ -215,12 +215,9 @@ impl Sequencer {
                         (view.probe, view.separated) = (self.validate_probe(probe), separated);
                         request_rows(&mut view, &intent.operation);
                     }
-                    if loader.iter_rewritten_rows().next().is_some() {
-                        let time = self.get_batch_time(time);
-                        self.contended_rows.insert_rows(loader.iter_rewritten_rows(), time);
-                        self.contended_rows.insert_operation(&self.catalog, &intent.0.operation, time);
-                    }
-                    return Err(Deferral::Load(loader.into_request(self.state.get_checkpoint())));
+                    let request = loader.into_request(self.state.get_checkpoint());
+                    self.record_contention(&request, &intent.0.operation, time);
+                    return Err(Deferral::Load(request));
                 }
             }
         }

@@ -615,6 +615,41 @@ fn batch_references_at_most_its_limit_and_separated_values_are_not_paced() {
     assert!(sizes.iter().all(|size| (1..=MAX_REFERENCED_BYTES).contains(size)), "{sizes:?}");
 }
 
+/// A worker evaluates it, so its loads are requested by a copy of the sequencer.
+#[test]
+fn large_range_deletion_finishes_although_each_load_is_followed_by_a_new_reference_in_its_range() {
+    const MAX_LOAD_COUNT: i64 = 10;
+    let (mut database, text) = (TestDatabase::new(), format!(r#"{{"a":1,"padding":"{}"}}"#, "x".repeat(1000)));
+    database.commit(create_index("seats", "a", false));
+    database.min_separated_bytes = Some(1);
+    for first_key in [0, 1000, 2000, 3000] {
+        database.commit(write_rows((first_key..first_key + 1000).map(|key| put_seat(key, &text))));
+    }
+    let separate_put = |key: i64| separate_operation(&mut database, key as u64, write_rows([put_seat(-key, &text)]));
+    let puts = Vec::from_iter((1..=MAX_LOAD_COUNT).map(separate_put));
+    let mut scenario = Scenario::start(database);
+    let deletion = MutationKind::DeleteRange(RangeDeletion { range: KeyRange::all(), limit: None }.into());
+    scenario.submit(None, [(77, 0, write_rows([mutate_seat(Key::from_encoded(Default::default()), deletion)]))]);
+    let mut job_count = 0;
+    for put in puts {
+        let deletion_loads = std::mem::take(&mut scenario.loads);
+        scenario.send_command(Command::Submit {
+            submissions: vec![put].into(),
+            inbox_name: None,
+            received_at: scenario.now,
+        });
+        scenario.finish_loads();
+        for load in deletion_loads {
+            scenario.send_input(SchedulerInput::Completion(block_on(load.execute())));
+        }
+        job_count += scenario.finish_jobs();
+        if scenario.close_batches(100).contains(&77) {
+            return assert!(job_count > 0);
+        }
+    }
+    panic!("the deletion needs more than {MAX_LOAD_COUNT} loads");
+}
+
 #[test]
 fn copy_with_a_new_segment_is_requested_again_if_it_was_merged_into_an_expired_one() {
     let mut database = TestDatabase::new();

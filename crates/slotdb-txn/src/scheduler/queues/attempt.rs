@@ -263,11 +263,23 @@ impl Queues {
         cost: usize,
     ) {
         self.charge_submission(&mut queued, cost);
+        self.evaluated = Some((queued, result));
+    }
+
+    /// `result` is that of a worker's evaluation of `queued`. Returns the cost.
+    pub(super) fn run_evaluated(
+        &mut self,
+        now: Instant,
+        queued: Box<QueuedSubmission>,
+        result: Result<JsonMemo, LoadRequest>,
+        sequencer: &mut Sequencer,
+    ) -> usize {
         match result {
-            Ok(memo) => self.evaluated = Some((queued, memo)),
+            Ok(memo) => self.run_queued(now, queued, Some(memo), sequencer),
             Err(request) => {
-                self.evaluating_at = None;
+                sequencer.record_contention(&request, &queued.submission.intent.operation, self.get_time());
                 self.start_load(queued, request);
+                KEY_COST
             }
         }
     }

@@ -25,8 +25,8 @@ use super::preparation::{Arrival, Item, Source};
 use super::progress::ProgressTracker;
 use super::queued::QueuedSubmission;
 use super::usage::{SampledEntries, WriterCosts};
-use crate::Sequencer;
 use crate::sequencer::{JsonMemo, LeaderClock};
+use crate::{LoadRequest, Sequencer};
 
 /// The work between two looks at the inputs: about a quarter of a millisecond, since most of the cost is bytes.
 const STEP_COST: usize = 384 << 10;
@@ -48,7 +48,7 @@ pub(super) struct Queues {
     held_purges: VecDeque<Box<QueuedSubmission>>,
     /// The position of the state that a worker evaluates on, until `evaluated` has run.
     evaluating_at: Option<Position>,
-    evaluated: Option<(Box<QueuedSubmission>, JsonMemo)>,
+    evaluated: Option<(Box<QueuedSubmission>, Result<JsonMemo, LoadRequest>)>,
     direct_order: DirectOrder,
     background: BackgroundShare,
     progress: ProgressTracker,
@@ -267,9 +267,9 @@ impl Queues {
         let (open_bytes, effect_count) = (sequencer.get_open_bytes(), sequencer.get_open_effect_count());
         let cost = if class == CostClass::BASE {
             self.run_base_turn(now, sequencer)
-        } else if let Some((queued, memo)) = self.evaluated.take() {
+        } else if let Some((queued, result)) = self.evaluated.take() {
             self.evaluating_at = None;
-            self.run_queued(now, queued, Some(memo), sequencer)
+            self.run_evaluated(now, queued, result, sequencer)
         } else {
             let queued = self.classes.pop_submission(class).expect("a selected class has a submission");
             self.run_queued(now, queued, None, sequencer)
