@@ -11,6 +11,7 @@ use slotdb::{
     Timestamp, Value,
 };
 
+use crate::calls::collect_items;
 use crate::encoder::{convert_to_text, encode_json};
 use crate::errors::{create_input_error, get_type_name};
 use crate::objects::get_decimal_class;
@@ -60,11 +61,11 @@ fn parse_bound_part(part: &Bound<'_, PyAny>) -> PyResult<KeyPart> {
 }
 
 pub fn parse_keys(keys: &Bound<'_, PyAny>) -> PyResult<Vec<(String, Key)>> {
-    let parse_entry = |entry: PyResult<Bound<'_, PyAny>>| {
-        let (table, key): (String, Bound<'_, PyAny>) = entry?.extract()?;
+    let parse_entry = |entry: Bound<'_, PyAny>| {
+        let (table, key): (String, Bound<'_, PyAny>) = entry.extract()?;
         Ok((table, parse_key(&key)?))
     };
-    keys.try_iter()?.map(parse_entry).collect()
+    collect_items(keys)?.iter().map(parse_entry).collect()
 }
 
 pub fn parse_value(value: &Bound<'_, PyAny>) -> PyResult<Value> {
@@ -175,12 +176,12 @@ pub fn parse_comparison(operator: &str) -> PyResult<Comparison> {
 
 /// The arguments `prefix` and `ranges` of an allocation. Each range is a `KeyRange` dictionary.
 pub fn parse_ranges(prefix: Option<&Bound<'_, PyAny>>, ranges: Option<&Bound<'_, PyAny>>) -> PyResult<Vec<KeyRange>> {
-    let parse_range = |range: PyResult<Bound<'_, PyAny>>| {
-        parse_bounds(&range?).map(|[prefix, start, end]| slotdb::create_key_range(prefix, start, end))
+    let parse_range = |range: Bound<'_, PyAny>| {
+        parse_bounds(&range).map(|[prefix, start, end]| slotdb::create_key_range(prefix, start, end))
     };
     match (prefix, ranges) {
         (Some(prefix), None) => Ok(vec![KeyRange::prefix(parse_key(prefix)?)]),
-        (None, Some(ranges)) => ranges.try_iter()?.map(parse_range).collect(),
+        (None, Some(ranges)) => collect_items(ranges)?.iter().map(parse_range).collect(),
         _ => Err(create_input_error("exactly one of prefix and ranges is required")),
     }
 }

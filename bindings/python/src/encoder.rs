@@ -10,7 +10,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple, PyType};
 use slotdb::limits::MAX_JSON_DEPTH;
 
-use crate::calls::call_python;
+use crate::calls::{call_python, collect_items};
 use crate::errors::{create_input_error, get_type_name};
 use crate::imports::get_imports;
 use crate::objects::get_decimal_class;
@@ -81,11 +81,11 @@ fn append_value(text: &mut Vec<u8>, value: &Any<'_>, depth: usize) -> EncodeResu
     } else if let Ok(dict) = value.cast::<PyDict>() {
         append_dict(text, dict, depth)
     } else if let Ok(list) = value.cast_exact::<PyList>() {
-        append_array(text, list.iter().map(Ok), depth)
+        append_array(text, list.iter(), depth)
     } else if let Ok(tuple) = value.cast_exact::<PyTuple>() {
-        append_array(text, tuple.iter().map(Ok), depth)
+        append_array(text, tuple.iter(), depth)
     } else {
-        append_array(text, value.try_iter()?, depth)
+        append_array(text, collect_items(value)?.iter(), depth)
     }
 }
 
@@ -174,17 +174,13 @@ fn append_formatted(text: &mut Vec<u8>, class: &Bound<'_, PyType>, method: &str,
     Ok(())
 }
 
-fn append_array<'py>(
-    text: &mut Vec<u8>,
-    elements: impl Iterator<Item = PyResult<Any<'py>>>,
-    depth: usize,
-) -> EncodeResult {
+fn append_array<'py>(text: &mut Vec<u8>, elements: impl Iterator<Item = Any<'py>>, depth: usize) -> EncodeResult {
     text.push(b'[');
     for (index, element) in elements.enumerate() {
         if index > 0 {
             text.push(b',');
         }
-        append_value(text, &element?, depth + 1).map_err(|refusal| prepend_subscript(refusal, index))?;
+        append_value(text, &element, depth + 1).map_err(|refusal| prepend_subscript(refusal, index))?;
     }
     text.push(b']');
     Ok(())
@@ -203,7 +199,7 @@ fn append_dict(text: &mut Vec<u8>, dict: &Bound<'_, PyDict>, depth: usize) -> En
 
 /// A subclass, such as `OrderedDict`, defines its items and their order.
 fn list_items<'py>(dict: &Bound<'py, PyDict>) -> Result<Vec<(Any<'py>, Any<'py>)>, Box<Refusal>> {
-    Ok(dict.as_mapping().items()?.extract()?)
+    Ok(collect_items(&call_python(&dict.getattr("items")?, ())?)?.extract()?)
 }
 
 fn append_members<'py>(

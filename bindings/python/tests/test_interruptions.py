@@ -362,7 +362,16 @@ asyncio.run(database.list_tables())
     assert subprocess.check_output([sys.executable, "-c", program, addresses], timeout=TIMEOUT_SECONDS) == b"done\n"
 
 
-@pytest.mark.parametrize("call", ["asyncio.run(read_tables())", "database.insert('rows', 1, datetime.now(Zone()))"])
+@pytest.mark.parametrize(
+    "call",
+    [
+        "asyncio.run(read_tables())",
+        "database.insert('rows', 1, datetime.now(Zone()))",
+        "database.insert('rows', 1, SlowList())",
+        "database.insert('rows', 1, SlowDict())",
+        "database.get_many(iter(run_until_exit, None))",
+    ],
+)
 def test_a_process_exits_normally_while_a_daemon_thread_is_in_a_call(addresses: str, call: str) -> None:
     program = f"""
 import asyncio, sys, threading, time
@@ -381,6 +390,12 @@ async def read_tables():
 class Zone(tzinfo):
     def fromutc(self, time): return time
     def utcoffset(self, time): run_until_exit()
+
+class SlowList(list):
+    def __iter__(self): run_until_exit()
+
+class SlowDict(dict):
+    def items(self): run_until_exit()
 
 class SlowFinalizer:
     def __del__(self, sleep=time.sleep): sleep(0.2)
