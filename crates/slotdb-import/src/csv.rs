@@ -17,7 +17,7 @@ use super::csv_args::CsvArgs;
 use super::header::{Header, MAX_HEADER_BYTES};
 use super::inference::{TypeInference, infer_quoting};
 use super::jsonl::restore_white_space;
-use super::key_inference::KeyInference;
+use super::key_inference::{KeyInference, is_formatted_integer};
 use super::notation::{is_json_scalar, unescape_text};
 use super::records::{Record, RecordReader};
 use super::row::{RowConsumer, SourceRow};
@@ -237,7 +237,8 @@ impl Layout {
     /// A header of one name cannot show whether `slotdb export` wrote the file.
     fn describe_ambiguous_key(&self, record: &Record) -> Option<String> {
         let Cell { text, form } = record.get_cell(0);
-        let is_ambiguous = text.is_empty() || text != text.trim() || is_canonical_integer(text);
+        let is_ambiguous =
+            text.is_empty() || text != text.trim() || is_canonical_integer(text) || is_formatted_integer(text);
         (self.header.names.len() == 1 && self.types[0].is_none() && form == CellForm::Quoted && is_ambiguous).then(
             || {
                 format!(
@@ -251,15 +252,22 @@ impl Layout {
 
     /// A spreadsheet's summary row is a valid record, so only the user can tell it from data.
     fn is_skipped_total(&self, record: &Record) -> anyhow::Result<bool> {
-        // The label is the first cell that has text, or stands in place of the key.
-        let first_cell = record.iter_cells().find(|cell| !cell.text.trim().is_empty());
-        let key_index = self.key_indexes.first().filter(|index| **index < record.count_cells());
-        let cells = first_cell.into_iter().chain(key_index.map(|index| record.get_cell(*index)));
-        let mut labels = cells.map(|cell| cell.text.trim().trim_end_matches(':'));
-        let Some(label) = labels.find(|label| TOTAL_LABELS.iter().any(|known| known.eq_ignore_ascii_case(label)))
-        else {
-            return Ok(false);
+        let get_text =
+            |index: usize| if index < record.count_cells() { record.get_cell(index).text.trim() } else { "" };
+        let find_label = |index: usize| {
+            let text = get_text(index).trim_end_matches(':');
+            TOTAL_LABELS.iter().any(|known| known.eq_ignore_ascii_case(text)).then_some(text)
         };
+        let key_index = self.key_indexes.first().copied().unwrap_or(0);
+        let outer_label = find_label(0).or_else(|| find_label(key_index));
+        let first_text_index = (0..record.count_cells()).find(|index| !get_text(*index).is_empty());
+        let Some(label) = outer_label.or_else(|| find_label(first_text_index?)) else { return Ok(false) };
+        // The key may be the sum of its column, or that of a record whose first cells are empty.
+        let has_key = outer_label.is_none() && self.key_indexes.iter().all(|index| !get_text(*index).is_empty());
+        ensure!(
+            !has_key || self.rules.total_rows == Some(TotalRows::Keep),
+            "{label:?} may be a summary row, but the record has a key; remove the summary rows, and pass --total-rows keep"
+        );
         let choice = self
             .rules
             .total_rows

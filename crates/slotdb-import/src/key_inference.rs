@@ -84,7 +84,7 @@ impl KeyInference {
 }
 
 /// Excludes what usually identifies something: a leading zero or plus sign.
-fn is_formatted_integer(text: &str) -> bool {
+pub fn is_formatted_integer(text: &str) -> bool {
     let amount = remove_number_format(text);
     !text.starts_with(['0', '+'])
         && ['.', ',']

@@ -103,7 +103,8 @@ fn key_column_of_integers_gets_no_string_key_silently() {
         ("id;n\n1'001;a\n1'002;b\n", formatted, "--type id=string", &json!(["1'001", "1'002"])),
         ("n,id\na,999\nb,1001\n,Total\n", summary, "--total-rows skip", &integers),
         ("n,id\na,999\nb,1001\nall,Total\n", summary, "--total-rows skip", &integers),
-        ("m,n,id\nx,a,999\nx,b,1001\n,Total,2\n", summary, "--total-rows skip", &integers),
+        ("m,n,id\nx,a,999\nx,b,1001\n,Total,\n", summary, "--total-rows skip", &integers),
+        ("m,n,id\nx,a,999\n,Sum,1001\n", summary, "--total-rows keep", &integers),
         ("id,n\n999,a\n1001,b\nSumme,c\n", summary, "--total-rows keep", &json!(["Summe", 999, 1001])),
         ("id,n\n999,a\n#N/A,b\n", "may stand for a missing key", "--type id=string", &json!(["#N/A", "999"])),
     ] {
@@ -118,6 +119,14 @@ fn key_column_of_integers_gets_no_string_key_silently() {
         output.stderr.contains(r#"both integers, as "42" on line 3, and strings, as "007" on line 2"#),
         "{output:?}"
     );
+}
+
+#[test]
+fn record_with_a_key_and_an_inner_label_is_never_skipped() {
+    let fixture = Fixture::start(&["t"]);
+    let input = b"title,surname,id\nDr,Lee,1\n,Sum,2\nTotal,,\n";
+    let output = fixture.run_with_input("import t - --key id --format csv --total-rows skip", input);
+    output.expect_exit_code(1).expect_error(r#"line 3: "Sum" may be a summary row, but the record has a key"#);
 }
 
 #[test]
@@ -172,6 +181,7 @@ fn a_file_of_one_column_gets_the_checks_of_any_other() {
     let run_import = |input: &str| fixture.run_with_input("import t - --key id --format csv", input.as_bytes());
     run_import("id\r\n4.00638E+12\r\n73513537\r\n").expect_error("a spreadsheet has rounded");
     assert!(run_import("id\n\"42\"\n7\n").expect_exit_code(0).stderr.contains("\"42\" is read as that string"));
+    assert!(run_import("id\n999\n\"1,001\"\n").expect_exit_code(0).stderr.contains("\"1,001\" is read as that string"));
 }
 
 #[test]
