@@ -4,7 +4,10 @@ use serde::Serialize;
 
 use super::*;
 use crate::ids::{Sequence, WriterId};
-use crate::model::{Consistency, MutationResult, Operation, ReadResponse, ReadTimeouts};
+use crate::model::{
+    Consistency, DeclaredField, FieldType, IndexInfo, MutationResult, Operation, ReadResponse, ReadTimeouts, TableInfo,
+    TableOptions,
+};
 use crate::wire::{EncodedResponse, NodeStatus};
 
 const ID: IntentId = IntentId { writer_id: WriterId(3), sequence: Sequence(4) };
@@ -162,28 +165,36 @@ fn watch_and_statistics_lose_only_their_new_fields() {
     assert_eq!(client.decode_response(&body).unwrap(), expected);
 }
 
+fn create_listing(included_paths: Vec<String>, declared_fields: Vec<DeclaredField>) -> ClientResponse {
+    let (name, paths) = ("i".into(), vec!["p".to_owned()]);
+    let indexes = vec![IndexInfo { name, paths, is_unique: false, is_ready: true, build_error: None, included_paths }];
+    let table = TableInfo {
+        name: "t".into(),
+        options: TableOptions::default(),
+        indexes,
+        declared_fields,
+        pending_schema: None,
+    };
+    let response = ReadResponse { position: Position(2), time: Timestamp(3), result: QueryResult::Tables(vec![table]) };
+    ClientResponse::Read { request_id: RequestId(1), result: Ok(response) }
+}
+
+/// `restore-table` of release 0.4.0 copies what the listing shows, and exits with 0.
+#[test]
+#[should_panic(expected = "the listing hides the schema")]
+fn known_issue_client_of_release_0_4_0_can_tell_that_a_table_has_a_schema() {
+    let schema = vec![DeclaredField::required("p", FieldType::Integer)];
+    let [with_schema, without_schema] =
+        [schema, Vec::new()].map(|fields| NodeAdapter::default().encode_response(&create_listing(Vec::new(), fields)));
+    assert_ne!(with_schema, without_schema, "the listing hides the schema");
+}
+
 #[test]
 fn listing_of_tables_has_no_schemas_and_no_included_fields() {
-    use crate::model::{DeclaredField, FieldType, IndexInfo, TableInfo, TableOptions};
-    let create_response = |included_paths, declared_fields| {
-        let (name, paths) = ("i".into(), vec!["p".to_owned()]);
-        let indexes =
-            vec![IndexInfo { name, paths, is_unique: false, is_ready: true, build_error: None, included_paths }];
-        let table = TableInfo {
-            name: "t".into(),
-            options: TableOptions::default(),
-            indexes,
-            declared_fields,
-            pending_schema: None,
-        };
-        let response =
-            ReadResponse { position: Position(2), time: Timestamp(3), result: QueryResult::Tables(vec![table]) };
-        ClientResponse::Read { request_id: RequestId(1), result: Ok(response) }
-    };
-    let response = create_response(vec!["q".to_owned()], vec![DeclaredField::required("p", FieldType::Integer)]);
+    let response = create_listing(vec!["q".to_owned()], vec![DeclaredField::required("p", FieldType::Integer)]);
     let tables = vec![("t", false, vec![("i", vec!["p"], false, true, None::<()>)])];
     let body = encode_value(&(3u8, 1u8, 0u8, 2u8, Timestamp(3), 2u8, tables));
     assert_eq!(NodeAdapter::default().encode_response(&response), Some(body.clone()));
     assert_eq!(NodeAdapter::default().convert_read_response(&encode_value(&response)), Some(body.clone()));
-    assert_eq!(ClientAdapter::default().decode_response(&body).unwrap(), create_response(Vec::new(), Vec::new()));
+    assert_eq!(ClientAdapter::default().decode_response(&body).unwrap(), create_listing(Vec::new(), Vec::new()));
 }
