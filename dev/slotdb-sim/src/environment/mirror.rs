@@ -2,6 +2,8 @@
 use super::{Command, CommandResult};
 
 const PATH_PREFIX: &str = "mirror/";
+/// Within the mirror's directory, the empty bucket that a node with a wrong endpoint reaches in its place.
+pub const WRONG_BUCKET_PREFIX: &str = "wrong-bucket/";
 /// The only object of the third bucket.
 pub const THIRD_WITNESS_PATH: &str = "third/witness";
 
@@ -23,6 +25,12 @@ impl Command {
 
     pub fn redirect_to_third_bucket(self) -> Self {
         self.map_paths(|_| THIRD_WITNESS_PATH.to_owned())
+    }
+
+    /// Any other command than one for the mirror stays as it is.
+    pub(super) fn redirect_to_wrong_bucket(self) -> Self {
+        let map_path = |path: &str| path.replacen(PATH_PREFIX, &join_mirror_path(WRONG_BUCKET_PREFIX), 1);
+        if self.is_for_mirror() { self.map_paths(map_path) } else { self }
     }
 
     fn map_paths(mut self, map_path: fn(&str) -> String) -> Self {

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 pub use bucket::{Bucket, BucketChange, Command, CommandResult};
 pub use clock::{Clock, get_true_timestamp};
-pub use mirror::{THIRD_WITNESS_PATH, join_mirror_path, split_mirror_path};
+pub use mirror::{THIRD_WITNESS_PATH, WRONG_BUCKET_PREFIX, join_mirror_path, split_mirror_path};
 pub use network::{Host, Network, Packet, SocketId};
 pub use queue::EventQueue;
 pub use random::Random;
@@ -82,6 +82,8 @@ impl Environment {
     }
 
     pub fn send_command(&mut self, call_id: StoreCallId, command: Command, retry_policy: RetryPolicy) {
+        let is_misconfigured = self.store.misconfigured_nodes.contains(&call_id.node_index);
+        let command = if is_misconfigured { command.redirect_to_wrong_bucket() } else { command };
         self.request_faults.send_command(
             call_id,
             (command, retry_policy),

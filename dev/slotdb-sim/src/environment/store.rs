@@ -63,6 +63,8 @@ pub struct Store {
     pub disconnected_nodes: BTreeSet<usize>,
     /// The nodes whose commands to the mirror all fail.
     pub mirrorless_nodes: BTreeSet<usize>,
+    /// The nodes whose settings resolve the mirror's URL to another bucket.
+    pub misconfigured_nodes: BTreeSet<usize>,
     /// The nodes whose PUTs take effect and are reported as failed.
     pub reply_losing_nodes: BTreeSet<usize>,
     /// The nodes whose PUTs time out without effect, while their other commands work.

@@ -28,6 +28,7 @@ pub struct Evaluator {
     /// The shortest retention of idempotency keys that was ever set.
     key_retention_ms: Option<u64>,
     pub next_mirror_revision: u64,
+    pub mirror_id: Option<slotdb_format::ids::DatabaseId>,
     /// The results of the transaction that is being applied.
     results: Vec<MutationResult>,
 }
@@ -89,11 +90,12 @@ impl Evaluator {
                     .map(|position| self.tables.purges.push((own_position, position)))
                     .ok_or_else(create_invalid_outcome)
             }
-            Operation::SetMirror { setting, .. } => setting
-                .as_ref()
-                .filter(|setting| setting.revision == self.next_mirror_revision)
-                .map(|_| self.next_mirror_revision += 1)
-                .ok_or_else(create_invalid_outcome),
+            Operation::SetMirror { mirror_id, is_new, setting } => {
+                let is_valid = self.mirror_id.map_or(*is_new, |current_id| current_id == *mirror_id)
+                    && setting.as_ref().is_none_or(|setting| setting.revision == self.next_mirror_revision);
+                let next = setting.as_ref().map_or((None, 0), |setting| (Some(*mirror_id), setting.revision + 1));
+                is_valid.then(|| (self.mirror_id, self.next_mirror_revision) = next).ok_or_else(create_invalid_outcome)
+            }
             Operation::RetireWriters { .. } => Ok(()),
             Operation::Abort => Err(Outcome::Aborted),
         };

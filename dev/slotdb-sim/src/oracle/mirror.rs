@@ -2,10 +2,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use slotdb_checkpoint::{CheckpointRecord, StorageError, get_checkpoint_path};
+use slotdb_checkpoint::{CheckpointRecord, INCOMPLETE_COPY, StorageError, get_checkpoint_path};
 use slotdb_cluster::Output;
-use slotdb_format::ids::{ConnectionId, EpochId, IntentId, Position, SlotNumber};
-use slotdb_format::log::{CommittedBatch, EncodedBatch, EpochMode, Floor, LogHead, Slot};
+use slotdb_format::ids::{ConnectionId, DatabaseId, EpochId, IntentId, Position, SlotNumber};
+use slotdb_format::log::{CommittedBatch, EncodedBatch, EpochMode, FENCE_OBJECT, Floor, LogHead, Slot};
 use slotdb_format::model::{MirrorMode, MirrorSetting, MirrorStatus, Query, ReadResponse};
 use slotdb_format::segment::SegmentName;
 use slotdb_format::store::ObjectName;
@@ -14,7 +14,7 @@ use slotdb_format::wire::ClientResponse;
 
 use super::segments::read_value;
 use super::{CheckResult, CommittedLog, Oracle, fail, parse_slot_number, require};
-use crate::environment::{Bucket, join_mirror_path};
+use crate::environment::{Bucket, WRONG_BUCKET_PREFIX, join_mirror_path};
 use crate::process::OperatorCommand;
 
 /// The scenario sends strong reads on it to the primary's nodes once the log of a synchronous mirror has ended.
@@ -22,6 +22,13 @@ pub const LATE_READ_CONNECTION: ConnectionId = ConnectionId(u64::MAX);
 
 #[derive(Debug, Default)]
 pub struct MirrorModel {
+    pub mirror_id: DatabaseId,
+    /// The operator has begun to remove the mirror, so no promotion follows.
+    pub is_removed: bool,
+    /// The resume slot of the seed. A lower slot is from an earlier mirror in the prefix.
+    first_slot: Option<SlotNumber>,
+    /// How many of those have landed.
+    pub late_slot_count: usize,
     /// Up to the fork. `None` until the mirror is seeded.
     copied_log: Option<CommittedLog>,
     /// From the checkpoint of the promotion on.
@@ -68,6 +75,11 @@ struct MirroredSegment {
 }
 
 impl MirrorModel {
+    /// For a mirror whose prefixes are empty.
+    pub fn new(has_third_witness: bool) -> Self {
+        Self { has_third_witness, ..Self::default() }
+    }
+
     pub fn get_copied_position(&self) -> Position {
         self.copied_log.as_ref().map_or(Position(0), |log| log.get_head().position)
     }
@@ -80,6 +92,7 @@ impl MirrorModel {
     /// Whether a promotion would now count as lossless.
     pub fn is_synchronous(&self) -> bool {
         self.find_copied_setting()
+            .filter(|_| !self.is_removed)
             .is_some_and(|setting| setting.mode == MirrorMode::Sync && setting.revision > self.revoked_revision)
     }
 
@@ -126,6 +139,9 @@ impl MirrorModel {
         let Ok(Floor { checkpoint_number: number, .. }) = Floor::decode(bytes) else {
             fail!(Durability, "the mirror's floor is undecodable")
         };
+        if number == INCOMPLETE_COPY && self.copied_log.is_none() {
+            return Ok(());
+        }
         let record = bucket.get_bytes(&join_mirror_path(&get_checkpoint_path(number)));
         let Some(Ok(record)) = record.map(|bytes| CheckpointRecord::decode(number, bytes)) else {
             fail!(Durability, "the mirror's checkpoint {number} is missing or undecodable");
@@ -136,6 +152,7 @@ impl MirrorModel {
             self.check_purged_segments(finished_position)?;
         }
         self.newest_checkpoint = record;
+        self.first_slot.get_or_insert(cursor.resume_slot);
         let copied_log = self.copied_log.get_or_insert_with(|| CommittedLog::from_cursor(&cursor));
         match (cursor.get_role().mode, &self.promoted_log) {
             (EpochMode::Async, Some(log)) => log.check_cursor(&cursor)?,
@@ -248,7 +265,12 @@ impl MirrorModel {
 impl Oracle {
     /// `path` is relative to the mirror.
     pub fn check_mirror_change(&mut self, path: &str, bytes: Option<Bytes>, bucket: &Bucket) -> CheckResult {
+        require!(!path.starts_with(WRONG_BUCKET_PREFIX), MirrorPrefix, "a node has changed {path}, outside the mirror");
         match (parse_slot_number(path), bytes) {
+            (Some(slot_number), Some(bytes)) if self.mirror.first_slot.is_none_or(|first| slot_number < first) => {
+                self.mirror.late_slot_count += usize::from(*bytes != *FENCE_OBJECT);
+                Ok(())
+            }
             (Some(slot_number), Some(bytes)) => {
                 let Ok(slot) = Slot::decode(slot_number, &bytes) else {
                     fail!(LogOrder, "the mirror's {path} is undecodable")
@@ -265,7 +287,7 @@ impl Oracle {
             (None, object) if let Some(name) = SegmentName::parse_path(path) => {
                 self.mirror.record_segment(name, object)
             }
-            (None, Some(bytes)) if path == ObjectName::Witness.to_string() => {
+            (None, Some(bytes)) if path == ObjectName::Witness.to_string() || path == "fork" => {
                 self.mirror.check_witness(WitnessLocation::Mirror, &bytes)
             }
             (None, Some(bytes)) if path == ObjectName::Floor.to_string() => self.mirror.check_floor(&bytes, bucket),
@@ -310,7 +332,7 @@ impl Oracle {
         let MirrorStatus::Primary(status) = status else { return Ok(()) };
         let (reported, copied) = (status.mirrored_position, self.mirror.get_kept_position());
         require!(
-            reported <= copied,
+            reported <= copied || status.setting.mirror_id != self.mirror.mirror_id,
             MirrorPrefix,
             "node {node_index} reports {reported} as mirrored, but the mirror has {copied}"
         );
@@ -403,6 +425,11 @@ impl Oracle {
         );
         super::reads::check_page_size(query, &response)?;
         self.check_snapshot(query, &response, &[])
+    }
+
+    /// That of the primary's setting.
+    pub fn get_mirror_id(&self) -> Option<DatabaseId> {
+        self.evaluator.mirror_id
     }
 
     pub fn has_mirror_revision(&self, revision: u64) -> bool {

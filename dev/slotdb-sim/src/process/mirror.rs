@@ -77,9 +77,10 @@ impl MirrorTasks {
                 let result = revoke_settings(&primary.to_third_client(), mirror_id, revision).await;
                 result.map_or(TaskResult::Wake, |()| to_result(MirrorInput::Revoked { mirror_id, revision }))
             }),
-            MirrorOutput::Promote(_) => {
+            MirrorOutput::Promote(MirrorSetting { mirror_id, .. }) => {
                 let seed = context.environment.random.draw_id() as u64;
-                let command = create_command(OperatorCommand::Promote, (true, false), tasks, self.tree, seed);
+                let command =
+                    create_command(OperatorCommand::Promote, (mirror_id, true, false), tasks, self.tree, seed);
                 tasks.start_task(command.map(move |_| to_result(MirrorInput::PromotionEnded)))
             }
             MirrorOutput::Probe { sent_at } => self.get_queue().request_probe(sent_at),
@@ -104,13 +105,13 @@ pub(super) fn start_operator_command(
     seed: u64,
 ) {
     let accepts_loss = !model.is_promotion_lossless || seed.is_multiple_of(2);
-    let result = create_command(command, (model.has_third_witness, accepts_loss), tasks, tree, seed);
+    let result = create_command(command, (model.mirror_id, model.has_third_witness, accepts_loss), tasks, tree, seed);
     tasks.start_task(result.map(move |result| TaskResult::Operator(command, result)));
 }
 
 fn create_command(
     command: OperatorCommand,
-    (has_third_witness, accepts_loss): (bool, bool),
+    (mirror_id, has_third_witness, accepts_loss): (DatabaseId, bool, bool),
     tasks: &Tasks,
     tree: TreeConfig,
     seed: u64,
@@ -128,11 +129,10 @@ fn create_command(
                 let draw_integer = |range| random.borrow_mut().draw_integer(range);
                 let (mirror, third_bucket) = (&mirror, third_bucket.as_ref());
                 let old_primary = accepts_loss.then_some(&slotdb_mirror::StoppedPrimary as _);
-                let promoter =
-                    Promoter { mirror, third_bucket, mirror_id: MIRROR_ID, old_primary, create_engine, draw_integer };
+                let promoter = Promoter { mirror, third_bucket, mirror_id, old_primary, create_engine, draw_integer };
                 promoter.promote_mirror().await.map(drop)
             }
-            OperatorCommand::Detach => detach_mirror(third_bucket.as_ref().unwrap_or(&mirror), MIRROR_ID).await,
+            OperatorCommand::Detach => detach_mirror(third_bucket.as_ref().unwrap_or(&mirror), mirror_id).await,
         }
     }
 }

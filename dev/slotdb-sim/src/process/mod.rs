@@ -17,7 +17,7 @@ mod watch_hub;
 pub use client::{ClientProcess, ClientSettings};
 pub use mirror::{MIRROR_ID, OperatorCommand, PRIMARY_ID};
 pub use node::{Machine, NodeSettings};
-pub use storage::{EngineSettings, TaskQueue};
+pub use storage::{BucketClient, EngineSettings, TaskQueue};
 pub use trigger::{CommandKind, Interruption, Trigger};
 
 use crate::environment::Environment;

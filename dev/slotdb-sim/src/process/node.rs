@@ -447,7 +447,11 @@ impl Machine {
                     let node_id = NodeId(context.environment.random.draw_id());
                     let store_clock = context.environment.store.sample_clock(true_time, now.instant, node_id);
                     let config = NodeConfig {
-                        database_id: if process.serves_mirror { super::MIRROR_ID } else { super::PRIMARY_ID },
+                        database_id: if process.serves_mirror {
+                            context.oracle.mirror.mirror_id
+                        } else {
+                            super::PRIMARY_ID
+                        },
                         node_id,
                         address: self.index.to_string(),
                         started_at: store_clock.sent_at,
@@ -616,7 +620,13 @@ impl Process {
                 context.oracle.statistics.reload_count += 1;
                 self.tasks.open_checkpoint();
             }
-            Output::Mirror(output) => self.mirror_tasks.handle_output(output, &self.tasks, context),
+            Output::Mirror(output) => {
+                // It is the first output for each mirror.
+                if let slotdb_cluster::MirrorOutput::ReadWitness { setting, .. } = &output {
+                    self.tasks.store_routes.set_mirror_id(setting.mirror_id);
+                }
+                self.mirror_tasks.handle_output(output, &self.tasks, context)
+            }
             Output::Release(_) => {}
             Output::Stopped(Ok(())) => return Ok(true),
             Output::Stopped(Err(error)) => fail!(NoCrash, "node {node_index} stopped: {error}"),

@@ -7,18 +7,22 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
+use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::executor::LocalPool;
 use futures::future::{BoxFuture, Either, select};
 use futures::task::LocalSpawnExt;
-use slotdb_checkpoint::ListedObject;
+use futures::{FutureExt, Stream};
+use slotdb_checkpoint::{CheckpointBucket, ListedObject, StorageError};
 use slotdb_cluster::wire::requests::{PeerClient, PeerRequest, PeerResponse};
 use slotdb_cluster::{Input, Node, OperationId};
+use slotdb_format::ids::DatabaseId;
 use slotdb_format::store::{PutCondition, StoredObject};
 use slotdb_format::store_proxy::{BucketId, ObjectMetadata, ProxyOperation, ProxyRequest, ProxyResponse, ProxyResult};
+use slotdb_format::stored::witness::WitnessLocation;
 use slotdb_format::time::{Instant, StoreClockSample, Timestamp};
 use slotdb_history::HistoryBucket;
+use slotdb_mirror::require_location;
 use slotdb_routes::{Outcome, RequestInfo, Route, RouteClock, RouteCounts, Router};
 
 use super::peer_requests::QueueingPeerClient;
@@ -45,6 +49,38 @@ struct Shared {
     attempts: RefCell<VecDeque<DirectAttempt>>,
     inputs: RefCell<Vec<Input>>,
     has_task_result: Cell<bool>,
+    /// The latest that the log has named, and the latest that this node's bucket has been shown to hold.
+    mirror_id: Cell<DatabaseId>,
+    identified_mirror_id: Cell<Option<DatabaseId>>,
+}
+
+/// The bucket that the node's own settings give for the mirror. It serves only [`require_location`], which sends GETs.
+struct DirectMirror<'a>(&'a Shared);
+
+impl CheckpointBucket for DirectMirror<'_> {
+    async fn get_object(&self, path: &str) -> Result<Option<StoredObject>, StorageError> {
+        let command = Command::Get { path: path.to_owned(), max_bytes: usize::MAX };
+        match self.0.queue_attempt(command.redirect_to_mirror(), RetryPolicy::Backoff).await.0 {
+            CommandResult::Read(object) => Ok(object),
+            _ => Err(StorageError::Unavailable("injected fault".to_owned())),
+        }
+    }
+
+    async fn put_object(&self, path: &str, _: Bytes, _: PutCondition) -> Result<(), StorageError> {
+        unreachable!("{path} is written before the mirror is identified")
+    }
+
+    fn list_objects(
+        &self,
+        directory: &str,
+        _: Option<String>,
+    ) -> impl Stream<Item = Result<ListedObject, StorageError>> {
+        futures::stream::poll_fn(move |_| unreachable!("{directory} is listed before the mirror is identified"))
+    }
+
+    async fn delete_objects(&self, paths: Vec<String>) -> Result<(), StorageError> {
+        unreachable!("{paths:?} are deleted before the mirror is identified")
+    }
 }
 
 impl RouteClock for BucketClient {
@@ -62,8 +98,21 @@ impl StoreRoutes {
         let (router, attempts, inputs) = (Router::new(clock.clone()), RefCell::default(), RefCell::default());
         Self {
             pool: LocalPool::new(),
-            shared: Rc::new(Shared { router, clock, peer_client, attempts, inputs, has_task_result: Cell::default() }),
+            shared: Rc::new(Shared {
+                router,
+                clock,
+                peer_client,
+                attempts,
+                inputs,
+                has_task_result: Cell::default(),
+                mirror_id: Cell::default(),
+                identified_mirror_id: Cell::default(),
+            }),
         }
+    }
+
+    pub fn set_mirror_id(&self, mirror_id: DatabaseId) {
+        self.shared.mirror_id.set(mirror_id);
     }
 
     pub fn synchronize_node(&self, node: &mut Node) {
@@ -94,7 +143,20 @@ impl StoreRoutes {
     }
 
     pub fn execute_for_peer(&self, request: ProxyRequest) -> impl Future<Output = ProxyResponse> + use<> {
-        let response = self.shared.queue_attempt(from_operation(request.operation), RetryPolicy::SingleAttempt);
+        let (shared, command) = (self.shared.clone(), from_operation(request.operation));
+        let response = match request.bucket_id {
+            BucketId::Mirror(mirror_id) => {
+                let (sender, receiver) = oneshot::channel();
+                self.spawn_future(async move {
+                    if shared.identify_mirror(mirror_id).await {
+                        _ = sender.send(shared.queue_attempt(command, RetryPolicy::SingleAttempt).await);
+                    }
+                    shared.has_task_result.set(true);
+                });
+                Either::Left(receiver.map(|result| result.unwrap_or((CommandResult::Failed, None))))
+            }
+            _ => Either::Right(shared.queue_attempt(command, RetryPolicy::SingleAttempt)),
+        };
         response.map(|(result, store_time)| ProxyResponse { result: to_proxy_result(result), store_time })
     }
 
@@ -121,7 +183,7 @@ impl StoreRoutes {
 impl Shared {
     async fn execute_command(&self, command: Command, is_bulk: bool) -> CommandResult {
         let bucket_id = match command.get_zonal_bucket_id() {
-            None if command.is_for_mirror() => BucketId::Mirror(super::MIRROR_ID),
+            None if command.is_for_mirror() => BucketId::Mirror(self.mirror_id.get()),
             zonal_id => zonal_id.map_or(BucketId::Regional, BucketId::Zonal),
         };
         let request = ProxyRequest { bucket_id, is_bulk, operation: to_operation(&command) };
@@ -129,7 +191,23 @@ impl Shared {
         if command.is_for_witness() {
             return run_attempt(Route::Direct).await.1;
         }
+        if let BucketId::Mirror(mirror_id) = bucket_id
+            && !self.identify_mirror(mirror_id).await
+        {
+            return CommandResult::Failed;
+        }
         self.router.execute_request(RequestInfo::new(&request), run_attempt).await.0
+    }
+
+    /// Returns whether the node may send requests for `mirror_id` to its bucket, as a real node decides it.
+    async fn identify_mirror(&self, mirror_id: DatabaseId) -> bool {
+        if mirror_id == self.mirror_id.get()
+            && self.identified_mirror_id.get() != Some(mirror_id)
+            && require_location(&DirectMirror(self), mirror_id, WitnessLocation::Mirror).await.is_ok()
+        {
+            self.identified_mirror_id.set(Some(mirror_id));
+        }
+        self.identified_mirror_id.get() == Some(mirror_id)
     }
 
     async fn run_attempt(&self, route: Route, command: &Command, request: &ProxyRequest) -> (Outcome, CommandResult) {

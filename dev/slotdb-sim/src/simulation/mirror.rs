@@ -1,11 +1,14 @@
 //! A seed's scenario with a mirror: its own bucket and nodes, outages between the regions, and an operator.
+mod replacement;
+
+use std::pin::pin;
 use std::time::Duration;
 
-use bytes::Bytes;
-use slotdb_checkpoint::{CheckpointRecord, get_checkpoint_path};
+use futures::FutureExt;
+use slotdb_checkpoint::{CheckpointRecord, StorageError, get_checkpoint_path};
 use slotdb_client::Request;
 use slotdb_cluster::Input;
-use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, Sequence, WriterId};
+use slotdb_format::ids::{ConnectionId, DatabaseId, IntentId, Position, RequestId, Sequence, WriterId};
 use slotdb_format::log::Floor;
 use slotdb_format::model::{
     Consistency, Intent, MirrorMode, MirrorSetting, MirrorStatus, Operation, Outcome, Query, ReadRequest, Route,
@@ -14,12 +17,12 @@ use slotdb_format::model::{
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::witness::{Witness, WitnessStatus};
 use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError};
-use slotdb_mirror::{create_seed_cursor, get_first_slot, restart_history};
+use slotdb_mirror::{create_reservation, create_seed_cursor, get_first_slot, read_witness, restart_history};
 
 use super::{Fault, NodeFault, RunReport, Scenario, Simulation, Target};
-use crate::environment::{Command, THIRD_WITNESS_PATH, join_mirror_path};
-use crate::oracle::{CheckResult, LATE_READ_CONNECTION, Oracle, fail, require};
-use crate::process::{ClientSettings, MIRROR_ID, Machine, NodeSettings, OperatorCommand, PRIMARY_ID};
+use crate::environment::{Command, CommandResult, join_mirror_path};
+use crate::oracle::{CheckResult, LATE_READ_CONNECTION, MirrorModel, Oracle, fail, require};
+use crate::process::{BucketClient, ClientSettings, MIRROR_ID, Machine, NodeSettings, OperatorCommand, PRIMARY_ID};
 use crate::workload::{Workload, create_schema, create_write, list_full_scans};
 
 const STEP: Duration = Duration::from_millis(100);
@@ -44,6 +47,9 @@ pub enum MirrorEnding {
     LosslessPromotion,
     /// No operator acts. The regions lose each other for a while, and the primary's nodes then stop.
     AutomaticFailover,
+    /// Some nodes have a wrong bucket for the mirror during the faults. The operator then removes the mirror, and adds one with
+    /// the same prefixes while the old leader is paused. The run continues as in `Recovery` or `LosslessPromotion`.
+    Replacement,
 }
 
 /// What a run has reached.
@@ -62,6 +68,12 @@ pub struct MirrorReport {
     pub is_lossless: bool,
     /// The leader has stopped waiting for the mirror, and has later made it synchronous again.
     pub has_returned: bool,
+    /// How often a node has started with a wrong bucket for the mirror.
+    pub misconfiguration_count: usize,
+    /// Slots of a removed mirror that have landed in the prefix of its successor.
+    pub late_slot_count: usize,
+    /// `mirror add` has refused what was left of a removed mirror.
+    pub has_refused_add: bool,
 }
 
 pub fn run_mirror_scenario(seed: u64, ending: MirrorEnding) -> CheckResult<(RunReport, MirrorReport)> {
@@ -74,7 +86,8 @@ pub fn run_mirror_scenario(seed: u64, ending: MirrorEnding) -> CheckResult<(RunR
     };
     scenario.is_erasure_checked = false;
     let changes_mode =
-        matches!(ending, MirrorEnding::LosslessPromotion | MirrorEnding::AutomaticFailover) || seed % 4 == 3;
+        matches!(ending, MirrorEnding::LosslessPromotion | MirrorEnding::AutomaticFailover | MirrorEnding::Replacement)
+            || seed % 4 == 3;
     if changes_mode {
         // A node of a synchronous primary serves only while it reaches the leader.
         scenario.lasting_faults.clear();
@@ -86,14 +99,16 @@ pub fn run_mirror_scenario(seed: u64, ending: MirrorEnding) -> CheckResult<(RunR
         request_count: 0,
         setting: MirrorSetting::new(PRIMARY_ID, "mirror".to_owned(), MIRROR_ID),
         changes_mode,
+        misconfigures_nodes: ending == MirrorEnding::Replacement,
     };
-    run.simulation.context.oracle.mirror.has_third_witness = seed % 3 == 1 || ending == MirrorEnding::AutomaticFailover;
+    run.simulation.context.oracle.mirror = MirrorModel::new(seed % 3 == 1 || ending == MirrorEnding::AutomaticFailover);
     run.add_mirror()?;
     run.run_faults(faults)?;
     match ending {
         MirrorEnding::Recovery => run.check_recovery()?,
         MirrorEnding::LosslessPromotion => run.check_lossless_promotion()?,
         MirrorEnding::AutomaticFailover => run.check_automatic_failover()?,
+        MirrorEnding::Replacement => run.check_replacement()?,
         ending => run.check_promotion(ending)?,
     }
     let MirrorRun { simulation, report, .. } = run;
@@ -101,7 +116,7 @@ pub fn run_mirror_scenario(seed: u64, ending: MirrorEnding) -> CheckResult<(RunR
     let (copy_epoch_count, reference_count) = (mirror.count_epochs(), mirror.reference_count);
     Ok((
         RunReport { statistics: simulation.get_statistics(), digest: simulation.hasher.digest() },
-        MirrorReport { copy_epoch_count, reference_count, ..report },
+        MirrorReport { copy_epoch_count, reference_count, late_slot_count: mirror.late_slot_count, ..report },
     ))
 }
 
@@ -113,6 +128,8 @@ struct MirrorRun {
     setting: MirrorSetting,
     /// The operator changes the mode during the faults.
     changes_mode: bool,
+    /// The operator restarts nodes with a wrong bucket for the mirror during the faults.
+    misconfigures_nodes: bool,
 }
 
 impl Simulation {
@@ -136,25 +153,49 @@ impl Simulation {
             (record.encode(), get_checkpoint_path(record.number)),
             (record.to_floor().encode(), ObjectName::Floor.to_string()),
         ]);
-        objects.into_iter().try_for_each(|(bytes, path)| self.create_object(join_mirror_path(&path), bytes))
+        objects.into_iter().try_for_each(|(bytes, path)| {
+            let command = Command::Put { path, bytes, condition: PutCondition::Overwrite };
+            self.apply_command(command.redirect_to_mirror()).map(drop)
+        })
     }
 
     fn get_third_url(&self) -> Option<String> {
         self.context.oracle.mirror.has_third_witness.then(|| "third".to_owned())
     }
 
-    fn create_witnesses(&mut self) -> CheckResult {
-        let witness = Witness::new(PRIMARY_ID, MIRROR_ID, self.get_third_url());
-        let third_path = witness.third_url.is_some().then(|| THIRD_WITNESS_PATH.to_owned());
-        let mut paths = [join_mirror_path(&ObjectName::Witness.to_string())].into_iter().chain(third_path);
-        paths.try_for_each(|path| self.create_object(path, witness.encode()))
+    /// Runs the product's reservation in one step. Its id is `mirror_id`, unless it continues an earlier one.
+    fn reserve_mirror(&mut self, mirror_id: DatabaseId) -> CheckResult<Result<DatabaseId, StorageError>> {
+        let (witness, client) = (Witness::new(PRIMARY_ID, mirror_id, self.get_third_url()), BucketClient::default());
+        let (mirror, third_bucket) =
+            (client.to_mirror_client(), witness.third_url.as_ref().map(|_| client.to_third_client()));
+        let is_mirror_empty = self.list_mirror_paths().is_empty();
+        let require_empty = async |bucket: &BucketClient| match is_mirror_empty && read_witness(bucket).await?.is_none()
+        {
+            true => Ok(()),
+            false => Err(StorageError::InvalidArgument("a prefix is not empty".to_owned())),
+        };
+        let mut reservation = pin!(create_reservation(witness, (&mirror, third_bucket.as_ref()), require_empty));
+        loop {
+            if let Some(result) = reservation.as_mut().now_or_never() {
+                return Ok(result);
+            }
+            for (command, sender) in client.take_commands() {
+                _ = sender.send(self.apply_command(command)?);
+            }
+        }
     }
 
-    fn create_object(&mut self, path: String, bytes: Bytes) -> CheckResult {
+    fn list_mirror_paths(&self) -> Vec<String> {
+        let objects =
+            self.context.environment.store.bucket.list_objects(join_mirror_path("").trim_end_matches('/'), None);
+        objects.into_iter().map(|object| object.path).collect()
+    }
+
+    fn apply_command(&mut self, command: Command) -> CheckResult<CommandResult> {
         let (time, store) = (self.get_time(), &mut self.context.environment.store);
-        let command = Command::Put { path, bytes, condition: PutCondition::CreateOnly };
-        let changes = store.bucket.apply_command(command, store.read_clock(time)).1;
-        changes.into_iter().try_for_each(|change| self.context.oracle.check_bucket_change(change, &store.bucket))
+        let (result, changes) = store.bucket.apply_command(command, store.read_clock(time));
+        changes.into_iter().try_for_each(|change| self.context.oracle.check_bucket_change(change, &store.bucket))?;
+        Ok(result)
     }
 
     fn set_mirror_reachable(&mut self, is_reachable: bool) {
@@ -178,7 +219,8 @@ impl MirrorRun {
         simulation.set_store_faults(Default::default());
         simulation.set_request_fault(None);
         simulation.run_scripts(0..1, |_| create_schema())?;
-        simulation.create_witnesses()?;
+        simulation.context.oracle.mirror.mirror_id =
+            simulation.reserve_mirror(MIRROR_ID)?.expect("the prefixes are empty");
         self.setting.witness_url = simulation.get_third_url();
         let setting = self.setting.clone();
         let operation = Operation::SetMirror { mirror_id: MIRROR_ID, is_new: true, setting: Some(Box::new(setting)) };
@@ -226,6 +268,7 @@ impl MirrorRun {
                 8..=20 if self.changes_mode => {
                     self.change_mode(if kind < 12 { MirrorMode::Async } else { MirrorMode::Sync })
                 }
+                21..=23 if self.misconfigures_nodes => self.toggle_configuration(),
                 _ => {}
             }
         }
@@ -246,8 +289,8 @@ impl MirrorRun {
             self.report.mode_change_count += 1;
         }
         if !self.simulation.context.oracle.has_mirror_revision(self.setting.revision) {
-            let setting = Some(Box::new(self.setting.clone()));
-            let write = create_write(Operation::SetMirror { mirror_id: MIRROR_ID, is_new: false, setting });
+            let (mirror_id, setting) = (self.setting.mirror_id, Some(Box::new(self.setting.clone())));
+            let write = create_write(Operation::SetMirror { mirror_id, is_new: false, setting });
             let node_index = self.draw_integer(self.simulation.machines.len() as u64 - 1) as usize;
             self.simulation.add_client(ClientSettings::new_pinned(node_index), Workload::new_single(write));
         }
@@ -524,11 +567,11 @@ impl MirrorRun {
         let is_promoted = |oracle: &Oracle| oracle.mirror.witness_statuses.contains(&Some(WitnessStatus::Promoted));
         self.run_for_at_most(2000)?;
         self.simulation.set_mirror_reachable(false);
-        let pause = match self.draw_integer(5) {
+        let pause = match self.draw_integer(7) {
             // The revocation then races with the promotion.
             0..=2 => Some(Duration::from_millis(3000 + self.draw_integer(2500))),
             // The promotion then usually precedes it.
-            3 => Some(REGION_OUTAGE),
+            3..=5 => Some(REGION_OUTAGE),
             _ => None,
         };
         if let Some(pause) = pause {

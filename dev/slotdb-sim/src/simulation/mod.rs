@@ -83,6 +83,7 @@ impl Simulation {
                 faults: scenario.store_faults,
                 disconnected_nodes: Default::default(),
                 mirrorless_nodes: Default::default(),
+                misconfigured_nodes: Default::default(),
                 reply_losing_nodes: Default::default(),
                 put_losing_nodes: Default::default(),
                 link_delays: Default::default(),

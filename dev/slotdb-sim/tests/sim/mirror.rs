@@ -158,3 +158,21 @@ fn failover_without_the_revocation_is_caught() {
         assert_caught(bug, run_seed, Property::LosslessPromotion);
     }
 }
+
+#[test]
+fn second_mirror_in_one_prefix_is_unaffected_by_the_first_and_by_wrong_buckets() {
+    let reports = run_seeds(MirrorEnding::Replacement);
+    assert!(reports.iter().all(|report| report.has_refused_add));
+    assert_reached(&reports, "a node with a wrong bucket", |report| report.misconfiguration_count > 0);
+    assert_reached(&reports, "a late slot of the removed mirror", |report| report.late_slot_count > 0);
+    assert_reached(&reports, "a promotion", |report| report.is_lossless);
+    assert_reached(&reports, "a purge", |report| report.has_finished_purge);
+}
+
+#[test]
+fn each_confusion_of_two_mirrors_is_caught() {
+    let run_seed = |seed| Ok(run_mirror_scenario(seed, MirrorEnding::Replacement)?.0);
+    assert_caught(PlantedBug::UseUnidentifiedMirror, run_seed, Property::MirrorPrefix);
+    assert_caught(PlantedBug::AdoptWitnessOfRemovedMirror, run_seed, Property::Promotion);
+    assert_caught(PlantedBug::ReuseSlotNumbersOfPrefix, run_seed, Property::LogOrder);
+}
