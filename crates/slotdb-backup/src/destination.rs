@@ -121,7 +121,7 @@ pub async fn record_predecessor(source: &ObjectClient, successor: &ObjectClient)
     create_object(successor, PREDECESSOR_PATH, source_id.bytes).await.map(drop)
 }
 
-async fn read_database_id(client: &ObjectClient, path: &str) -> Result<Option<DatabaseId>, StorageError> {
+pub(super) async fn read_database_id(client: &ObjectClient, path: &str) -> Result<Option<DatabaseId>, StorageError> {
     let id = client.get_object(path).await?.map(|object| decode_object(ObjectKind::Database, &object.bytes));
     id.transpose().map_err(|source| StorageError::Damaged { path: path.to_owned(), source })
 }

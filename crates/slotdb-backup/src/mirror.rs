@@ -25,7 +25,7 @@ use crate::inbox::{list_inbox, read_objects, select_unfolded_inserts};
 use crate::restore::write_state;
 use crate::seal::{close_direct_path, read_tail_and_catalog};
 
-const PRIMARY_URL_PATH: &str = "primary";
+pub(super) const PRIMARY_URL_PATH: &str = "primary";
 
 /// Creates the witnesses of a new mirror of the database `primary_id` in the empty prefixes `mirror` and `third_bucket`,
 /// which has its URL. Returns the mirror's id. It continues an earlier call with the same arguments, whose result is

@@ -1,5 +1,7 @@
 //! Reads every retained object and checks it.
 
+mod identity;
+
 use std::collections::{HashSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::pin::pin;
@@ -11,7 +13,7 @@ use slotdb_checkpoint::{
     TableName, read_floor, read_newest, read_record, read_retained, require_floor,
 };
 use slotdb_format::codec::DecodeError;
-use slotdb_format::ids::Position;
+use slotdb_format::ids::{DatabaseId, Position};
 use slotdb_format::log::{LogHead, ZonalBucketId};
 use slotdb_format::store::{ObjectName, ZONAL_BUCKET_DIRECTORY};
 use slotdb_format::stored::abort_list::AbortList;
@@ -41,6 +43,9 @@ pub struct VerifyReport {
     pub table_count: u64,
     pub table_entry_count: u64,
     pub inbox_object_count: u64,
+    /// For a mirror that is not promoted, the URL of its witness in a third bucket, and its id. The caller opens that
+    /// bucket for [`Self::verify_third_witness`].
+    pub third_witness: Option<(String, DatabaseId)>,
     /// Each names an object. The log is not checked past its first problem.
     pub problems: Vec<StorageError>,
 }
@@ -58,7 +63,7 @@ pub(super) struct VerifiedObjects {
 pub async fn verify_database(client: &ObjectClient) -> Result<VerifyReport, StorageError> {
     let mut report = VerifyReport::default();
     require_floor(client).await?;
-    read_newest(client).await?;
+    report.verify_identity(client, &read_newest(client).await?.record).await?;
     let positions = retry_if_collected(client, |newest| verify_log(client, newest)).await;
     let (log_positions, unconfirmed_after) = report.record_result(positions)?.unzip();
     (report.log_positions, report.unconfirmed_after) = (log_positions, unconfirmed_after.flatten());

@@ -27,7 +27,7 @@ const RESTORE_ADVICE: &str = "stop the nodes, and run `slotdb restore` without -
 #[derive(clap::Subcommand)]
 pub enum MaintenanceCommand {
     /// Check every retained object of a database.
-    Verify(Invocation<crate::data::NoArgs>),
+    Verify(Invocation<crate::mirror::WitnessAccessArgs>),
     /// Print retained log entries.
     Log(Invocation<log::LogArgs>),
     /// Copy a database, which may be running, into an empty prefix.

@@ -5,10 +5,11 @@ use std::process::ExitCode;
 use serde::Serialize;
 use slotdb::Position;
 use slotdb_backup::verify_database;
+use slotdb_store::ObjectClient;
 
 use super::Source;
-use crate::data::NoArgs;
 use crate::data::output::{Printer, escape_controls};
+use crate::mirror::WitnessAccessArgs;
 
 #[derive(Serialize)]
 struct JsonReport {
@@ -23,8 +24,12 @@ struct JsonReport {
     problems: Vec<String>,
 }
 
-pub async fn run_verify(_args: NoArgs, source: &Source, printer: &mut Printer) -> anyhow::Result<ExitCode> {
-    let report = verify_database(&source.client).await?;
+pub async fn run_verify(access: WitnessAccessArgs, source: &Source, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    let mut report = verify_database(&source.client).await?;
+    if let Some((url, _)) = &report.third_witness {
+        let bucket = access.open_bucket(&source.args.to_options(), url)?;
+        report.verify_third_witness(&ObjectClient::from_bucket(&bucket)).await;
+    }
     let report = JsonReport {
         first_position: report.log_positions.as_ref().map(|positions| *positions.start()),
         last_position: report.log_positions.as_ref().map(|positions| *positions.end()),
