@@ -162,18 +162,34 @@ impl<'a> DatabaseCopy<'a> {
     /// Copies the tables that are not here yet. The newest go first, since they are compacted and
     /// deleted soonest.
     pub async fn copy_tables(&self, record: &CheckpointRecord) -> Result<(), StorageError> {
-        let paths = record.engine.tables.iter().map(ToString::to_string);
-        let paths: Vec<String> = paths.filter(|path| !self.copied_paths.lock().contains(path)).collect();
+        let is_copied = |name: &TableName| self.copied_paths.lock().contains(&self.get_copied_name(*name).to_string());
+        let names: Vec<TableName> = record.engine.tables.iter().copied().filter(|name| !is_copied(name)).collect();
         // A missing table cancels no other copy, whose PUT could land without being recorded.
         let missing_path = Mutex::new(None);
-        let copy_table = async |path: String| {
-            if missing_path.lock().is_none() && !self.copy_object(&path).await? {
-                *missing_path.lock() = Some(path);
+        let copy_table = async |name: TableName| {
+            if missing_path.lock().is_none() && !self.copy_table(name).await? {
+                *missing_path.lock() = Some(name.to_string());
             }
             Ok::<_, StorageError>(())
         };
-        stream::iter(paths).map(Ok).try_for_each_concurrent(CONCURRENT_TABLE_COPIES, copy_table).await?;
+        stream::iter(names).map(Ok).try_for_each_concurrent(CONCURRENT_TABLE_COPIES, copy_table).await?;
         missing_path.into_inner().map_or(Ok(()), |path| Err(StorageError::Missing { path }))
+    }
+
+    /// Makes `record`, a checkpoint of the source, name the tables that [`Self::copy_tables`] has written.
+    pub fn rename_tables(&self, record: &mut CheckpointRecord) -> Result<(), StorageError> {
+        if self.kind == CopyKind::Mirror {
+            let mut manifest = record.decode_manifest()?;
+            let names = manifest.runs.iter_mut().flatten().map(|(name, _)| name).chain(&mut record.engine.tables);
+            names.for_each(|name| *name = self.get_copied_name(*name));
+            record.engine.metadata = manifest.encode();
+        }
+        Ok(())
+    }
+
+    /// A node of an earlier mirror in this prefix may still delete a table that its own seed had from the same source.
+    fn get_copied_name(&self, name: TableName) -> TableName {
+        if self.kind == CopyKind::Mirror { TableName { id: name.id ^ self.copy_id.0, ..name } } else { name }
     }
 
     /// Call it before reading the log; see [`read_inbox`].
@@ -301,12 +317,12 @@ impl<'a> DatabaseCopy<'a> {
     }
 
     /// Returns `false` if the source has no such object.
-    async fn copy_object(&self, path: &str) -> Result<bool, StorageError> {
-        let Some(object) = self.source.get_object(path).await? else { return Ok(false) };
-        let byte_count = object.bytes.len() as u64;
+    async fn copy_table(&self, name: TableName) -> Result<bool, StorageError> {
+        let Some(object) = self.source.get_object(&name.to_string()).await? else { return Ok(false) };
+        let (path, byte_count) = (self.get_copied_name(name).to_string(), object.bytes.len() as u64);
         self.require_ownership().await?;
-        self.destination.put_object(path, object.bytes, PutCondition::Overwrite).await?;
-        self.record_object(path.to_owned(), byte_count);
+        self.destination.put_object(&path, object.bytes, PutCondition::Overwrite).await?;
+        self.record_object(path, byte_count);
         Ok(true)
     }
 }

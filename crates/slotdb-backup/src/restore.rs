@@ -127,6 +127,7 @@ pub(super) async fn write_state<'a, 'b: 'a>(
     }
     let copy = start_copy.await?;
     copy.copy_tables(&record).await?;
+    copy.rename_tables(&mut record)?;
     // Another checkpoint may not need a damaged table. No later check reads these tables again.
     if let Some(error) = copy.find_damage(&record).await? {
         return Err(error);

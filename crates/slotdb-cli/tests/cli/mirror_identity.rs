@@ -235,3 +235,21 @@ fn node_of_a_deleted_mirror_stops_when_its_prefix_holds_the_next_one() {
     put_and_wait_until_mirrored(&store, &node, 1, 60).unwrap();
     store.run_command(MIRROR, &["verify"]).expect_exit_code(0);
 }
+
+#[test]
+fn late_deletion_by_a_node_of_a_deleted_mirror_names_no_table_of_the_next_one() {
+    let store = Store::start();
+    let mut node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "seats"]);
+    store.wait_for_checkpoint(&put_row(&node, &["seats", "1", "1"]));
+    node.stop(Signal::KILL);
+    // This one writes no checkpoint, so both seeds copy the same tables.
+    let node = Server::start(&mut store.create_command(LIVE, &NODE_ARGUMENTS));
+    add_mirror(&store, &node, &[]).expect_exit_code(0);
+    let old_paths = list_paths(&store, MIRROR, "tables");
+    remove_mirror(&store, &node);
+    delete_objects(&store, MIRROR, |_| true);
+    add_mirror(&store, &node, &[]).expect_exit_code(0);
+    delete_objects(&store, MIRROR, |path| old_paths.contains(path));
+    store.run_command(MIRROR, &["verify"]).expect_exit_code(0);
+}

@@ -1,0 +1,28 @@
+# The identity of a mirror
+
+**Problem.** The log names a mirror by a URL, and operators reuse URLs. Testers lost writes in four ways that all confuse one bucket or mirror with another:
+[1.1](bugs/node-writes-mirror-to-wrong-bucket.md), [1.2](bugs/mirror-resolves-to-primary-bucket.md), [1.6](bugs/second-add-revives-removed-mirror.md) and
+[1.7](bugs/late-slot-enters-replaced-mirror.md). A store has no PUT that is conditional on another object, so no check before a write stops a process that
+pauses between the two. The options below were compared by reasoning; only the chosen ones were built.
+
+## Late writes of an earlier mirror
+
+| Option | Result |
+|---|---|
+| A directory for each mirror id | Complete, but every command and node would have to resolve a pointer first, and 0.5.0 could not read such a mirror |
+| Refuse a URL that the database has used before | Needs a list in the catalog, misses other databases' prefixes, and forbids the manual's procedure |
+| The mirror's id in each slot | A format change. The late slot still occupies its number, so the live leader must take over again |
+| Random first slot | Disjoint, but the old collector fences every lower slot, which can be the new log |
+| **First slot from the time** | Late slots, fences and claims land below the floor, a case that the protocol already has. Old readers find that the floor has passed them |
+
+A log writes at most about one slot a ms, so 16 a ms keeps each later database above the earlier ones. The time is the later of the log's and the machine's.
+If both are behind, the logs are still disjoint unless the new one grows into the end of the old one, and the collector checks the object `database` anyway.
+
+## Continuing an interrupted add
+
+| Option | Result |
+|---|---|
+| Refuse every witness that the setting does not name | Safe, but an add that is killed before it logs the setting cannot be repeated |
+| Take up a witness that is alone in its prefix | A recursive deletion reaches `witness` last, so a removed mirror looks like that |
+| Replace such a witness by one with a new id | Of two concurrent adds, a paused one can replace the witness of a running mirror |
+| **Take it up only beside a floor that the seed replaces** | Writes nothing over another's object. An id that is taken up has had no checkpoint, slot or node |
