@@ -9,14 +9,14 @@ use crate::error::ApiError;
 /// In a request, the database that the caller expects.
 const DATABASE_ID: HeaderName = HeaderName::from_static("slotdb-database-id");
 
-/// Fails if `headers` name another database than that of `node`.
+/// Fails if `headers` name a database that `node` neither has nor continues.
 pub fn check_expected_database(node: &NodeHandle, headers: &HeaderMap) -> Result<(), ApiError> {
     let database_id = node.get_database_id();
     for value in headers.get_all(DATABASE_ID) {
         let expected_id = String::from_utf8_lossy(value.as_bytes()).parse::<DatabaseId>();
         let expected_id =
             expected_id.map_err(|error| ApiError::for_invalid_input(format!("{DATABASE_ID}: {error}")))?;
-        if expected_id != database_id {
+        if !node.serves_database(expected_id) {
             let message =
                 format!("the node serves a different database, {database_id}, than the expected {expected_id}");
             return Err(Error::from(RefusalReason::WrongDatabase(message)).into());

@@ -122,6 +122,16 @@ impl Context {
         })
     }
 
+    pub fn serves_mirror(&self) -> bool {
+        matches!(*self.mirror_status.lock(), slotdb_format::model::MirrorStatus::Mirror { .. })
+    }
+
+    /// A mirror serves no caller of its primary before the promotion, since a watch could stop with the mirror.
+    pub fn serves_database(&self, database_id: DatabaseId) -> bool {
+        let is_accepted = || self.identity.accepted_ids.lock().contains(&database_id);
+        database_id == self.identity.database_id || (is_accepted() && !self.serves_mirror())
+    }
+
     /// For a peer link. Clients have their own ids.
     pub fn allocate_connection_id(&self) -> ConnectionId {
         ConnectionId(self.connection_count.fetch_add(1, Relaxed))

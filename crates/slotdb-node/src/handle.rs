@@ -22,7 +22,7 @@ use crate::checkpoints::Checkpoints;
 use crate::clock::{Clock, get_store_clock};
 use crate::context::Context;
 use crate::faults::{InjectedFaults, poll_peer_block_file};
-use crate::identity::{load_predecessor_id, refuse_backup, select_database};
+use crate::identity::{follow_predecessor, load_predecessor_id, refuse_backup, select_database};
 use crate::inputs::Event;
 use crate::reactor::Reactor;
 use crate::security::Grant;
@@ -152,6 +152,10 @@ async fn open_node(
     let handle =
         NodeHandle { address, local_grant: Access::ADMIN.into(), local_label, owner: Arc::new(Owner(context.clone())) };
     if context.identity.accepts_notices {
+        let task_context = context.clone();
+        context.spawn_task(&runtimes.background, async move {
+            follow_predecessor(&task_context.identity, &task_context.options.bucket).await
+        });
         // Callers over HTTP cannot compare database ids, so a cluster that watches this address gets to speak first.
         tokio::time::sleep(2 * connections::WATCH_INTERVAL).await;
     }
@@ -199,6 +203,16 @@ impl NodeHandle {
 
     pub fn get_database_id(&self) -> DatabaseId {
         self.owner.0.identity.database_id
+    }
+
+    /// Whether the node serves callers that expect `database_id`: its own, or one that it continues without loss.
+    pub fn serves_database(&self, database_id: DatabaseId) -> bool {
+        self.owner.0.serves_database(database_id)
+    }
+
+    /// Whether the node serves a mirror that is not yet promoted.
+    pub fn serves_mirror(&self) -> bool {
+        self.owner.0.serves_mirror()
     }
 
     /// Fails if the database is sealed, or while a running cluster of another database expects this node's address.

@@ -92,6 +92,18 @@ pub async fn load_predecessor_id(identity: &Identity, bucket: &Bucket) -> Result
     Ok(())
 }
 
+/// Reads the predecessor again while a notice keeps the node from serving, since a seal may record it after the node's start.
+pub async fn follow_predecessor(identity: &Identity, bucket: &Bucket) {
+    while identity.predecessor_id.get().is_none() {
+        tokio::time::sleep(NOTICE_INTERVAL).await;
+        if matches!(identity.check_serving(), Err(NetError::WrongDatabase(_)))
+            && let Err(error) = load_predecessor_id(identity, bucket).await
+        {
+            tracing::warn!(%error, "cannot read the object predecessor");
+        }
+    }
+}
+
 /// Fails if `bucket` holds a backup or an unfinished copy.
 pub async fn refuse_backup(bucket: &Bucket) -> Result<(), NodeError> {
     let client = ObjectClient::new(bucket.get_object_store());

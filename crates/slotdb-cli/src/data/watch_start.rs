@@ -4,7 +4,7 @@
 //! A follower can read a batch from the bucket before the leader knows of its commit, so the start is after the last
 //! batch in flight that commits. Those batches are listed at once, although they may stall.
 
-use slotdb::model::{Query, QueryResult, ReadResponse, WrittenHead};
+use slotdb::model::{InvalidInput, MirrorStatus, Query, QueryResult, ReadResponse, WrittenHead};
 use slotdb::{Consistency, Database, Error, Position, RefusalReason, TableChangeSet, Watch};
 
 use super::output::print_message;
@@ -65,12 +65,25 @@ pub async fn wait_for_change_set(
 }
 
 /// Repeats `query` for as long as a node answers but is unavailable. A leader whose window of slots is full serves no
-/// strong read.
+/// strong read. A mirror serves none at all, so its own position stands for the end of the log, but not for a start.
 async fn repeat_query(database: &Database, query: Query) -> slotdb::Result<ReadResponse> {
+    let mut reader = database.clone();
     loop {
-        match database.query(query.clone()).await {
+        match reader.query(query.clone()).await {
             Err(Error::Refused(RefusalReason::Unavailable(cause))) => {
                 database.get_status().await?;
+                reader = match database.get_mirror_status().await {
+                    Ok(MirrorStatus::Mirror { .. }) if query == Query::Tables => {
+                        database.with_consistency(Consistency::Stale)
+                    }
+                    Ok(MirrorStatus::Mirror { position, .. }) => {
+                        return Err(Error::InvalidInput(InvalidInput(format!(
+                            "the node serves a mirror, which does not know the primary's position; pass --after, such as \
+                             the mirror's position {position}"
+                        ))));
+                    }
+                    _ => database.clone(),
+                };
                 print_message(format!("the watch waits for the database: {cause}"));
             }
             result => return result,

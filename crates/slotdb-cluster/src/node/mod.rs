@@ -158,10 +158,8 @@ impl Node {
 
     /// The state for `local` reads on other threads. `None` if the node has never been current, or serves no reads.
     pub fn get_read_view(&self) -> Option<ReadView> {
-        let is_serving = !matches!(self.role, Role::Stopped)
-            && self.older_format.is_none()
-            && !self.mirroring.is_withholding()
-            && self.mirroring.follower.is_none();
+        let is_serving =
+            !matches!(self.role, Role::Stopped) && self.older_format.is_none() && !self.mirroring.is_withholding();
         self.get_released_view().filter(|_| is_serving)
     }
 

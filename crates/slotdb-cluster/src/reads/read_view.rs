@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use slotdb_format::log::EpochMode;
 use slotdb_format::model::{Consistency, Query, ReadRequest};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_txn::{Catalog, Snapshot};
@@ -15,6 +16,8 @@ pub struct ReadView {
     pub(crate) snapshot: Snapshot,
     pub(crate) checkpoint_position: slotdb_format::ids::Position,
     catalog: Arc<Catalog>,
+    /// A mirror's state is no recent one of the database, so its view gives only the catalog and answers no read.
+    is_of_mirror: bool,
     proof_time: Instant,
     fresh_until: Instant,
     /// The node's estimate of log time at `fresh_until`.
@@ -36,6 +39,7 @@ impl ReadView {
         let (snapshot, catalog) = (state.get_snapshot(), state.get_catalog().clone());
         let checkpoint_position = state.get_checkpoint().cursor.head.position;
         Some(Self {
+            is_of_mirror: replica.get_cursor().get_role().mode != EpochMode::Async,
             proof_time,
             fresh_until,
             snapshot,
@@ -51,6 +55,11 @@ impl ReadView {
 
     pub fn get_catalog(&self) -> &Arc<Catalog> {
         &self.catalog
+    }
+
+    /// The log time of the last entry, if the view is of a mirror.
+    pub fn get_mirror_time(&self) -> Option<Timestamp> {
+        self.is_of_mirror.then(|| self.snapshot.get_time())
     }
 
     pub fn is_proved_after(&self, instant: Instant) -> bool {
@@ -74,7 +83,7 @@ impl ReadView {
                 | Query::IsCommitted { .. }
                 | Query::WatchProgress
         );
-        let is_local = request.consistency == Consistency::Local && !needs_node && !reads_log;
+        let is_local = request.consistency == Consistency::Local && !self.is_of_mirror && !needs_node && !reads_log;
         let is_usable = self.is_fresh_at(now) && self.snapshot.get_position() >= request.min_position;
         (is_local && is_usable && !is_index_rebuilding(request, &self.catalog)).then(|| LocalSnapshot {
             snapshot: self.snapshot.clone(),

@@ -76,8 +76,15 @@ async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> Ca
     // Thousands of watches resume at once, and must not hold the permits of other requests during the reads below.
     call.connection_permit.iter().try_for_each(|permit| call.context.watches.admit_watch(permit))?;
     // These reads report an unknown table or position while a status code can still say so.
+    let probe_database = match after {
+        // A mirror serves no strong read, and a watch from a position needs none.
+        Some(after) if call.context.node.serves_mirror() => {
+            database.with_consistency(Consistency::Stale).with_min_position(after)
+        }
+        _ => database.clone(),
+    };
     let probes = options.get_ranges().iter().cloned().map(|(table, range)| {
-        database.query(Query::Scan { table, index: None, range, is_reverse: false, limit: 1, selection: None })
+        probe_database.query(Query::Scan { table, index: None, range, is_reverse: false, limit: 1, selection: None })
     });
     let positions = try_join_all(probes).await?.into_iter().map(|response| response.position);
     let current_position = positions.max().unwrap_or_default();

@@ -79,7 +79,7 @@ pub async fn serve_client(
     label: Arc<ClientLabel>,
     read_turns: Option<Arc<Semaphore>>,
 ) {
-    let Grant { access, owner, granted_at, revocation, .. } = grant;
+    let Grant { access, owner, granted_at, issue_time, revocation, .. } = grant;
     let (meter, response_meter) = context.statistics.create_meters(label);
     let filter = NamedFilter::for_access(context, connection_id, &access, owner);
     let output_filter = filter.clone().map(|filter| filter as _);
@@ -100,7 +100,7 @@ pub async fn serve_client(
             context.options.tuning.get_min_separated_bytes(),
             context.runtimes.client.clone(),
         ),
-        unconfirmed_grant_at: matches!(access, Access::Named { .. }).then_some(granted_at),
+        unconfirmed_grant_at: matches!(access, Access::Named { .. }).then_some((granted_at, issue_time)),
         access,
         filter,
         meter,
@@ -149,8 +149,8 @@ struct ClientConnection<'a> {
     context: &'a Arc<Context>,
     connection_id: ConnectionId,
     access: Access,
-    /// When a named token was granted, until the node's state is known to be as recent.
-    unconfirmed_grant_at: Option<std::time::Instant>,
+    /// When a named token was granted and issued, until the node's state is known to be as recent.
+    unconfirmed_grant_at: Option<(std::time::Instant, slotdb_format::time::Timestamp)>,
     filter: Option<Arc<NamedFilter>>,
     meter: RequestMeter,
     checker: SubmissionChecker,
@@ -385,11 +385,15 @@ impl ClientConnection<'_> {
         self.filter.iter().try_for_each(|filter| filter.check_id_lookup(&request.query))?;
         request.validate()?;
         // In an older state, a name in the token's rights may belong to a table that was dropped before the grant.
-        self.unconfirmed_grant_at.take_if(|granted_at| self.context.reads.was_fresh_at(*granted_at));
+        self.unconfirmed_grant_at
+            .take_if(|(granted_at, issue_time)| self.context.reads.is_after_grant(*granted_at, *issue_time));
         let accepts_stale_state = request.query.get_watch_position().is_some()
             || request.consistency.get_rules().recency == Recency::Unpurged;
         if accepts_stale_state && self.unconfirmed_grant_at.is_some() {
-            let cause = "it has not caught up with the log since it loaded the token";
+            let cause = match self.context.serves_mirror() {
+                true => "its mirror has no entry from after the token was issued; any write to the primary ends that",
+                false => "it has not caught up with the log since it loaded the token",
+            };
             return Err(Refusal::Unavailable(cause.to_owned()).into());
         }
         Ok(())

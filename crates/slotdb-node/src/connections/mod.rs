@@ -194,10 +194,8 @@ async fn run_handshake(
         selected_id
     };
     let admission = connection.receive_hello_as(select_id, admit_hello).await?;
-    // The handshake keeps a client of the primary from giving up. A watch that it opened here could stop with the mirror.
-    if selected_id != identity.database_id
-        && matches!(*context.mirror_status.lock(), slotdb_format::model::MirrorStatus::Mirror { .. })
-    {
+    // The handshake keeps a client of the primary from giving up.
+    if !context.serves_database(selected_id) {
         return Err(NetError::Io(std::io::ErrorKind::ConnectionAborted.into()));
     }
     Ok((connection, admission))

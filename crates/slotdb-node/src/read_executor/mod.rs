@@ -11,6 +11,7 @@ use std::time::Instant;
 use parking_lot::{RwLock, RwLockReadGuard};
 use slotdb_cluster::{LocalSnapshot, ReadView, VerdictJob};
 use slotdb_format::model::ReadRequest;
+use slotdb_format::time::Timestamp;
 use slotdb_store::Bucket;
 use slotdb_txn::Catalog;
 use tokio::sync::Semaphore;
@@ -67,9 +68,14 @@ impl ReadExecutor {
         Some(snapshot)
     }
 
-    /// Whether the state is recent enough for a `local` read that arrived at `instant`.
-    pub fn was_fresh_at(&self, instant: Instant) -> bool {
-        self.view.read().as_ref().is_some_and(|view| view.is_fresh_at(convert_from_std(instant)))
+    /// Whether the state is recent enough for a `local` read that arrived at `granted_at`. A mirror may lag by any time, so
+    /// it also needs an entry from `issue_time` or later.
+    pub fn is_after_grant(&self, granted_at: Instant, issue_time: Timestamp) -> bool {
+        let is_recent = |view: &ReadView| {
+            view.is_fresh_at(convert_from_std(granted_at))
+                && view.get_mirror_time().is_none_or(|time| time >= issue_time)
+        };
+        self.view.read().as_ref().is_some_and(is_recent)
     }
 
     pub fn is_proved_after(&self, instant: slotdb_format::time::Instant) -> bool {

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Instant;
 
+use slotdb_format::time::Timestamp;
 use slotdb_format::writer_day::WriterOwner;
 use slotdb_net::parse_tokens;
 use tokio_util::sync::CancellationToken;
@@ -22,6 +23,8 @@ pub struct Grant {
     pub owner: Option<WriterOwner>,
     /// When this node started to accept the token with `access`.
     pub granted_at: Instant,
+    /// The operator gave the token `access` at or before this time of the machine's wall clock.
+    pub issue_time: Timestamp,
     /// Cancelled when the token is removed or `access` changes.
     pub revocation: CancellationToken,
     /// Cancelled when the token is removed or loses a right, also if it has gained others since this grant.
@@ -31,7 +34,14 @@ pub struct Grant {
 impl From<Access> for Grant {
     fn from(access: Access) -> Self {
         let (revocation, rights_loss) = Default::default();
-        Self { access, owner: None, granted_at: Instant::now(), revocation, rights_loss }
+        Self {
+            access,
+            owner: None,
+            granted_at: Instant::now(),
+            issue_time: slotdb_store::read_wall_clock(),
+            revocation,
+            rights_loss,
+        }
     }
 }
 

@@ -11,12 +11,14 @@ mod validity;
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use slotdb_format::time::Timestamp;
 pub use slotdb_format::writer_day::WriterOwner;
 use slotdb_net::{ClientTls, ServerTls};
 
@@ -40,7 +42,13 @@ pub struct Security {
 
 impl Security {
     pub fn load(directory: &Path) -> Result<Self, NodeError> {
-        let settings = Settings::parse(Files::read(directory)).map_err(NodeError::InvalidOptions)?;
+        let mut settings = Settings::parse(Files::read(directory)).map_err(NodeError::InvalidOptions)?;
+        // Otherwise a mirror's node that restarts would refuse named tokens until its primary logs an entry. Unlike the
+        // time of a modification, that of a change cannot be set back.
+        if let Ok(metadata) = std::fs::metadata(directory.join(files::NAMED_TOKENS_FILE)) {
+            let change_time = Timestamp((metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000).cast_unsigned());
+            settings.client_grants.values_mut().for_each(|grant| grant.issue_time = grant.issue_time.min(change_time));
+        }
         Ok(Self { settings: Arc::new(RwLock::new(settings)), is_outdated: Arc::default() })
     }
 
