@@ -186,6 +186,16 @@ def test_wide_rows_come_in_small_batches(capped_connection, tables):
         assert next(rows)[1599] == 1599.5
 
 
+@pytest.mark.parametrize(
+    "rows",
+    ["(SELECT %s::text AS a) t", "(SELECT repeat('x', i) AS a FROM generate_series(999999, 1000000) i) t WHERE a = %s"],
+)
+def test_a_large_constant_is_not_copied_for_each_column(capped_connection, rows):
+    text = "x" * 1_000_000
+    assert capped_connection.execute(f"EXPLAIN SELECT {', '.join(['a'] * 1000)} FROM {rows}", [text]).fetchall()
+    assert capped_connection.execute(f"SELECT a FROM {rows}", [text]).fetchall() == [(text,)]
+
+
 def test_trimming_by_a_large_set_ends(capped_connection):
     query = "SELECT btrim(repeat('a', 3000000) || 'c', repeat('b', 3000000) || 'a')"
     assert capped_connection.execute(query).fetchall() == [("c",)]

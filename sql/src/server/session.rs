@@ -4,7 +4,7 @@
 //! next `Sync`. An error or a rollback restores the settings with which the transaction began.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use chrono::{NaiveDateTime, Utc};
@@ -22,10 +22,6 @@ use crate::table::{Nodes, Snapshot};
 
 /// The settings whose values the server sends to the client, by the names that it sends.
 const REPORTED_SETTINGS: [&str; 4] = ["application_name", "client_encoding", "DateStyle", "TimeZone"];
-
-/// Pools send it when a connection is returned. No session can hold such a lock.
-static UNLOCK_STATEMENT: LazyLock<Statement> =
-    LazyLock::new(|| parse_statements("SELECT pg_advisory_unlock_all()").expect("it is valid").remove(0).syntax);
 
 pub struct Session {
     engine: Engine,
@@ -187,7 +183,7 @@ impl Session {
                     name => self.lock_state().show_value(name)?,
                 }
             }
-            syntax if *syntax == *UNLOCK_STATEMENT => ("pg_advisory_unlock_all".to_owned(), String::new()),
+            syntax if is_unlock_statement(syntax)? => ("pg_advisory_unlock_all".to_owned(), String::new()),
             _ => {
                 let plan = self.engine.plan_query(statement, self.open_snapshot().await?, start_time).await?;
                 return Ok(plan.with_unsupported_time_zone(self.lock_state().settings.get_unsupported_time_zone()));
@@ -311,6 +307,16 @@ impl Transaction {
         self.isolation_level = level;
         Ok(())
     }
+}
+
+/// Pools send it when a connection is returned. No session can hold such a lock.
+fn is_unlock_statement(statement: &Statement) -> Result<bool> {
+    static UNLOCK_STATEMENT: OnceLock<Statement> = OnceLock::new();
+    if UNLOCK_STATEMENT.get().is_none() {
+        // Parsing fails if the current statement is cancelled.
+        _ = UNLOCK_STATEMENT.set(parse_statements("SELECT pg_advisory_unlock_all()")?.remove(0).syntax);
+    }
+    Ok(UNLOCK_STATEMENT.get() == Some(statement))
 }
 
 pub fn fold_identifier(name: &Ident) -> String {

@@ -3,6 +3,7 @@
 //! Each rewrite runs once, and depends only on the kinds of nodes and on [unique column names](super::operators).
 
 mod columns;
+mod constants;
 mod filters;
 mod terms;
 
@@ -16,7 +17,8 @@ use crate::error::Result;
 /// The result has the columns of `plan`, in their order.
 pub fn rewrite_plan(plan: LogicalPlan, names: &ColumnNames) -> Result<LogicalPlan> {
     let outputs = plan.schema().columns();
-    declare_nullable(columns::select_columns(filters::push_terms(plan, Vec::new(), names)?, outputs)?)
+    let plan = columns::select_columns(filters::push_terms(plan, Vec::new(), names)?, outputs)?;
+    declare_nullable(constants::hide_large_constants(plan)?)
 }
 
 /// DataFusion's logical and physical expressions disagree on whether some of them, such as IS TRUE, can be NULL, which
