@@ -19,12 +19,18 @@ A gain of over 20 ms is added to the age of the node's proof for that connection
 
 The reference is the previous period's and not the connection's best: a client's own suspension, or drift, would otherwise hide every later pause.
 
-**What stays.** A pause of up to 50 ms can pass: the report interval, and the tolerance once in each of two periods. So can one that the client's clock misses too, as on the same virtual machine.
+A tester of the fix, a model, found two mistakes in it:
+
+- A follower that was cut off together with its leader took the age of a proof from the resumed leader, and served purged values for 4 s. A leader now treats each follower's pings as clock reports, and adds their gain to the age in its heartbeats.
+- The barrier made a new connection wait for the batches in flight. While PUTs failed, its `stale` and past reads were refused on one node after another. Those now need only the committed position, and any later proof ends the wait too.
+
+**What stays.** A follower that is paused together with its leader, and then cut off with it, can take that leader's old proof for a later one. A pause of up to 50 ms can pass: the report interval, and the tolerance once in each of two periods. So can one that the client's clock misses too, as on the same virtual machine.
 
 An HTTP request carries no clock. A node that resumes and reads one has exactly the state and the inputs that it would have had without the pause, so it answers both alike or neither.
 Refusing both means a barrier for every read, which is what `strong` is. The same holds for an embedded node, which is paused with its program.
 
-**Cost.** A frame of about 10 bytes for each 10 ms with reads. A read that follows its connection's start before the node's next proof waits for one barrier.
+**Cost.** A frame of about 10 bytes for each 10 ms with reads. A read that follows its connection's start before the node's next proof waits for one barrier: the tester measured 20 to 120 ms on `brief`, and 200 on a mirror's node, where 0.5.0 took 1 to 15.
 
 **Tests.** `hidden_pause_serves_no_local_read_beyond_its_staleness_bound` was the expected failure. `node_whose_clock_has_missed_a_pause_answers_no_read` has every kind of read, and `pause_that_only_the_clients_clock_shows_ends_local_reads` a real node.
+`follower_takes_no_old_proof_from_a_leader_whose_pause_was_hidden` and `new_connection_reads_while_puts_fail` show the two mistakes.
 `known_issue_hidden_pause_serves_a_local_read_to_a_caller_without_a_clock` shows what is open.

@@ -11,6 +11,7 @@ use super::link_delay::{CommitTimes, LinkDelay};
 use super::relays::{Delivery, MAX_DIRECT_FACTOR, RelayCandidate, get_direct_count, get_max_relay_delay};
 use crate::election::timeouts::{PeerDelay, Timeouts};
 use crate::node::effects::Effects;
+use crate::reads::client_clock::{ClientClock, SuspectedPause};
 use crate::replica::Replica;
 use crate::wire::{AccessReport, CreditGrant, Heartbeat, LINK_TIMEOUT, PeerMessage, STANDBY_COUNT};
 use crate::{Output, PeerLink};
@@ -39,6 +40,8 @@ struct FollowerLink {
     /// In its latest heartbeat.
     sent_rank: Option<u32>,
     answered_ping_sent_at: Instant,
+    clock: ClientClock,
+    suspected_pause: SuspectedPause,
     is_store_lost: bool,
     /// It has failed at checkpoint duty in this round, which ends when the leader fails too or the holder leaves.
     has_failed_duty: bool,
@@ -180,6 +183,8 @@ impl Followers {
                 queueing_delay: None,
                 sent_rank: None,
                 answered_ping_sent_at: Instant(0),
+                clock: ClientClock::default(),
+                suspected_pause: SuspectedPause::default(),
                 is_store_lost: false,
                 has_failed_duty: false,
             };
@@ -302,6 +307,13 @@ impl Followers {
         timeouts: &Timeouts,
         effects: &mut Effects,
     ) {
+        let follower = self.links.iter_mut().find(|follower| follower.link == link);
+        let hidden_age = follower.map_or(Duration::MAX, |follower| {
+            if let Some(duration) = follower.clock.record_report(now, ping_sent_at) {
+                follower.suspected_pause.add_pause(now, duration, progress.current_at);
+            }
+            follower.suspected_pause.get_hidden_age(progress.current_at)
+        });
         let ranked = self.iter_ranked(now);
         let rank = ranked.clone().take_while(|follower| follower.link != link).count() as u32;
         let find_follower = |link| self.links.iter().find(|follower| follower.link == link);
@@ -309,9 +321,9 @@ impl Followers {
         let heartbeat = Heartbeat {
             ping_sent_at,
             cursor: progress.cursor,
-            current_at: progress
-                .current_at
-                .and_then(|current_at| ping_sent_at.0.checked_sub(now.0.saturating_sub(current_at.0)).map(Instant)),
+            current_at: progress.current_at.and_then(|current_at| {
+                ping_sent_at.0.checked_sub((now + hidden_age).0.saturating_sub(current_at.0)).map(Instant)
+            }),
             stall: progress.stall,
             next_slot: progress.next_slot,
             rank,

@@ -42,7 +42,7 @@ impl Node {
             ),
             Input::ClientClosed(connection_id) => self.handle_client_closed(connection_id),
             Input::SuspectedPause { connection_id, duration } => {
-                self.reads.suspected_pauses.add_pause(connection_id, instant, duration)
+                self.reads.add_pause(instant, connection_id, duration, &self.replica)
             }
             Input::Mirror(_) => unreachable!("`handle_mirror_input` takes it"),
             Input::PeerAccepted { link, protocol_version } => self.peer_versions.record_link(link, protocol_version),

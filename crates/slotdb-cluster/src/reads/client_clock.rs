@@ -1,12 +1,12 @@
-//! Detects, by a client's clock, a pause that a hypervisor has hidden from the node's.
+//! Detects, by a client's clock, a pause that a hypervisor has hidden from the node's. To a leader, the pings of
+//! each follower are such reports too.
 //!
 //! Invariant: for a connection's reads, the age of a proof includes the time that the client's clock has gained on the
 //! node's since. A proof from before the connection's first report has no known age.
 
 use std::time::Duration;
 
-use slotdb_format::collections::HashMap;
-use slotdb_format::ids::ConnectionId;
+use slotdb_format::ids::Position;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::CLOCK_REPORT_INTERVAL;
 
@@ -48,29 +48,37 @@ impl ClientClock {
     }
 }
 
-/// For each connection, the time of its last [`crate::Input::SuspectedPause`] and the sum of their durations, until a
-/// read finds a later proof.
-#[derive(Default)]
-pub(crate) struct SuspectedPauses(HashMap<ConnectionId, (Instant, Duration)>);
+/// The results of [`ClientClock::record_report`] since the last proof.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SuspectedPause {
+    /// When the last of them was reported.
+    pub reported_at: Instant,
+    duration: Duration,
+}
 
-impl SuspectedPauses {
-    pub fn add_pause(&mut self, connection_id: ConnectionId, now: Instant, duration: Duration) {
-        let pauses = self.0.entry(connection_id).or_default();
-        *pauses = (now, pauses.1.saturating_add(duration));
+impl SuspectedPause {
+    /// `proof_time` is the last instant at which the node's state was known to be current.
+    pub fn add_pause(&mut self, now: Instant, duration: Duration, proof_time: Option<Instant>) {
+        *self = Self { reported_at: now, duration: self.get_hidden_age(proof_time).saturating_add(duration) };
     }
 
-    pub fn remove_connection(&mut self, connection_id: ConnectionId) {
-        self.0.remove(&connection_id);
+    /// How much older the proof at `proof_time` may be than the node's clock shows.
+    pub fn get_hidden_age(self, proof_time: Option<Instant>) -> Duration {
+        if proof_time > Some(self.reported_at) { Duration::ZERO } else { self.duration }
     }
+}
 
-    /// Whether the state of `replica` may be older than the staleness bound because of a pause.
-    pub fn may_exceed_staleness(&mut self, connection_id: ConnectionId, now: Instant, replica: &Replica) -> bool {
-        let Some(&(reported_at, duration)) = self.0.get(&connection_id) else { return false };
-        if replica.get_proof_time() > Some(reported_at) {
-            self.remove_connection(connection_id);
-            return false;
-        }
-        replica.get_fresh_until() < Some(now + duration)
+/// A read that relies on no proof from before `pause`.
+pub(crate) struct AwaitedProof {
+    pub pause: SuspectedPause,
+    /// From the barrier that stands in for a later proof.
+    pub position: Option<Position>,
+}
+
+impl AwaitedProof {
+    pub fn is_reached(&self, replica: &Replica) -> bool {
+        replica.get_proof_time() > Some(self.pause.reported_at)
+            || self.position.is_some_and(|position| position <= replica.state.get_position())
     }
 }
 

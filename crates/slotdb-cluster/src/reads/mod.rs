@@ -20,6 +20,7 @@ pub(crate) mod verdict_job;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{ConnectionId, KeyspaceId, Position, RequestId};
 use slotdb_format::limits::MAX_WATCH_WAIT;
 use slotdb_format::log::{EpochMode, LogHead};
@@ -37,7 +38,7 @@ use super::replica::Replica;
 use super::{Output, ReadJob, ReadRetry};
 use crate::ingress::pacing::scale_to_commit_latency;
 use crate::node::effects::Effects;
-use crate::reads::client_clock::SuspectedPauses;
+use crate::reads::client_clock::{AwaitedProof, SuspectedPause};
 use crate::reads::purge_check::PurgeCheck;
 use crate::reads::read_view::is_index_rebuilding;
 use crate::watches::WatchStream;
@@ -71,7 +72,7 @@ pub(super) struct Reads {
     /// When `waiting` was last examined, and the position then. `None` forces a scan.
     last_scan: Option<(Instant, Position)>,
     watches: WatchPublisher,
-    pub suspected_pauses: SuspectedPauses,
+    suspected_pauses: HashMap<ConnectionId, SuspectedPause>,
     /// The latest log time that is due and that a read waits for, until the leader is told.
     awaited_time: Option<Timestamp>,
     advance_requested_at: Instant,
@@ -93,9 +94,13 @@ impl Reads {
         effects: &mut Effects,
     ) {
         effects.counters.read_count += 1;
-        let distrusts_clock = self.suspected_pauses.may_exceed_staleness(connection_id, now, replica);
+        let awaited_proof = self.suspected_pauses.get(&connection_id).and_then(|&pause| {
+            let hidden_age = pause.get_hidden_age(replica.get_proof_time());
+            let is_too_old = !hidden_age.is_zero() && replica.get_fresh_until() < Some(now + hidden_age);
+            is_too_old.then_some(AwaitedProof { pause, position: None })
+        });
         let needs_barrier = match (request.query.get_watch_position(), request.consistency.get_rules().recency) {
-            _ if distrusts_clock => true,
+            _ if awaited_proof.is_some() => true,
             // The barrier shows whether this node is behind, or `after` is a position of another database.
             (Some(after), _) => is_watch_ahead(&request.query, after, &replica.state),
             (_, Recency::Barrier) => {
@@ -105,7 +110,7 @@ impl Reads {
         };
         let read = ReadRetry {
             needs_barrier,
-            distrusts_clock,
+            awaited_proof,
             stream: window_bytes.map(|bytes| WatchStream { window_bytes: bytes as usize, is_live: false }),
             ..ReadRetry::new(connection_id, request_id, request, (now, clock.get_time(now)))
         };
@@ -114,6 +119,10 @@ impl Reads {
             self.oldest_barrier_read_at.get_or_insert(now);
         }
         self.handle_retry((now, clock), read, replica, effects);
+    }
+
+    pub fn add_pause(&mut self, now: Instant, connection_id: ConnectionId, duration: Duration, replica: &Replica) {
+        self.suspected_pauses.entry(connection_id).or_default().add_pause(now, duration, replica.get_proof_time());
     }
 
     /// Runs, refuses or queues the read.
@@ -168,7 +177,9 @@ impl Reads {
             Plan::Execute(_)
                 if read.request.query == Query::WatchProgress && read.request.consistency == Consistency::Local =>
             {
-                let fresh_until = replica.get_fresh_until().unwrap_or_default().max(read.received_at);
+                let pause = self.suspected_pauses.get(&read.connection_id).copied().unwrap_or_default();
+                let fresh_until =
+                    replica.get_fresh_until().unwrap_or_default() - pause.get_hidden_age(replica.get_proof_time());
                 let is_primary = replica.get_cursor().get_role().mode == EpochMode::Async;
                 let (fresh_duration, overdue_time) =
                     (is_primary.then(|| fresh_until - read.received_at), read.get_overdue_time());
@@ -207,7 +218,7 @@ impl Reads {
     /// The next scan discards the waiting reads of `connection_id`, which no longer count against any budget.
     pub fn handle_closed(&mut self, connection_id: ConnectionId) {
         self.watches.requests.closed.push((connection_id, None));
-        self.suspected_pauses.remove_connection(connection_id);
+        self.suspected_pauses.remove(&connection_id);
         if !self.waiting.is_empty() {
             self.closed_connections.insert(connection_id);
         }
@@ -268,6 +279,15 @@ impl Reads {
         {
             read.needs_barrier = false;
             let request = &mut read.request;
+            let (recency, after) = (request.consistency.get_rules().recency, request.query.get_watch_position());
+            if let Some(proof) = &mut read.awaited_proof {
+                // No purge has finished in a batch that is in flight.
+                let head = barrier.uncommitted.as_ref().filter(|_| recency == Recency::Bounded && after.is_none());
+                proof.position = Some(head.map_or(barrier.committed_position, |(head, _)| head.position));
+                if !after.map_or(recency == Recency::Barrier, |after| is_watch_ahead(&request.query, after, state)) {
+                    continue;
+                }
+            }
             request.min_position = request.min_position.max(barrier.committed_position);
             if request.query == Query::WrittenHeads && !barrier.written_heads.is_empty() {
                 read.written_heads.clone_from(&barrier.written_heads);
@@ -367,10 +387,10 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, replica: &Rep
     let (state, request) = (&replica.state, &read.request);
     // On a slow store every proof is older than the staleness bound when it arrives, but a later one covers the read.
     let is_fresh = replica.get_fresh_until().is_some_and(|fresh_until| read.received_at <= fresh_until);
-    if read.distrusts_clock && (read.needs_barrier || state.get_position() < request.min_position) {
-        return Plan::Wait(if read.needs_barrier { STALE } else { BEHIND });
+    if read.awaited_proof.as_ref().is_some_and(|proof| !proof.is_reached(replica)) {
+        return Plan::Wait(STALE);
     }
-    let check_purge = |position| match read.distrusts_clock {
+    let check_purge = |position| match read.awaited_proof.is_some() {
         true => replica.check_purge(position, read.received_at, clock.get_time(now)),
         false => replica.check_past_read(position, read.received_at, clock.get_time(now)),
     };
@@ -416,7 +436,7 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, replica: &Rep
     }
     let describes_history = matches!(request.query, Query::Retention | Query::KeyErasure { .. });
     match request.consistency {
-        _ if read.needs_barrier => Plan::Wait(STALE),
+        consistency if read.needs_barrier && consistency.get_rules().recency == Recency::Barrier => Plan::Wait(STALE),
         _ if describes_history && state.get_position() >= request.min_position => Plan::ReadHistory,
         Consistency::AtPosition(position) if position <= state.get_position() => plan_at(Some(position)),
         Consistency::AtPosition(_) => Plan::Wait(BEHIND),

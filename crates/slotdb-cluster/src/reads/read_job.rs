@@ -14,6 +14,7 @@ use slotdb_format::wire::{ClientResponse, EncodedPage, EncodedResponse, Refusal,
 use slotdb_txn::{Snapshot, WrittenKeys};
 
 use crate::LocalSnapshot;
+use crate::reads::client_clock::AwaitedProof;
 use crate::watches::WatchStream;
 
 /// A read waits for the log rather than return a row this long after its expiry. It exceeds the
@@ -31,8 +32,8 @@ pub struct ReadRetry {
     /// The read needs a state with at least this log time.
     pub(crate) min_time: Timestamp,
     pub(crate) needs_barrier: bool,
-    /// The node's clock may have missed a pause since the last proof, so only the barrier shows that the state is recent.
-    pub(crate) distrusts_clock: bool,
+    /// Set if the state may be past the staleness bound by a pause that the node's clock has missed.
+    pub(crate) awaited_proof: Option<AwaitedProof>,
     /// The end of batches that others may already have seen. Except for `skipped_keys`, they write
     /// nothing that this read covers, but their log time could expire a row that it returns.
     pub(crate) skipped_head: Option<LogHead>,
@@ -69,7 +70,7 @@ impl ReadRetry {
             received_log_time,
             min_time,
             needs_barrier: false,
-            distrusts_clock: false,
+            awaited_proof: None,
             skipped_head: None,
             skipped_keys: None,
             written_heads: Vec::new(),

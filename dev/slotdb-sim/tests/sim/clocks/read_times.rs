@@ -347,8 +347,12 @@ fn replace_leader_by_late_follower<const LOG_DELAY_MS: u64>(simulation: &mut Sim
 }
 
 fn check_late_follower(on_downtime: fn(&mut Simulation)) {
+    check_late_follower_with_seed(0, on_downtime);
+}
+
+fn check_late_follower_with_seed(seed: u64, on_downtime: fn(&mut Simulation)) {
     let failing_kinds = ["PUT lease", CHECKPOINT_KINDS[0], CHECKPOINT_KINDS[1]];
-    let mut scenario = create_scenario_at_version_4(3);
+    let mut scenario = Scenario { seed, ..create_scenario_at_version_4(3) };
     scenario.nodes.iter_mut().for_each(|node| node.tuning.version_raise_delay = 3600 * SECOND);
     restart_after_slow_leader_with(scenario, &failing_kinds, on_downtime);
 }
@@ -371,4 +375,14 @@ fn period_without_a_reading_survives_a_failover_without_checkpoints_at_version_4
         fail_requests(simulation, &CHECKPOINT_KINDS);
         replace_leader_without_time_lags(simulation);
     });
+}
+
+/// Whether a follower reaches the new leader before it has read the log depends on the seed.
+#[test]
+fn period_without_a_reading_survives_failovers_at_version_4_on_other_seeds() {
+    let run_seed = |seed| {
+        let on_downtime = [replace_leader_by_late_follower::<0>, replace_leader_by_late_follower::<1000>];
+        check_late_follower_with_seed(seed, on_downtime[seed as usize % 2]);
+    };
+    crate::seed_runner::check_seeds(1..13, run_seed, |()| true);
 }

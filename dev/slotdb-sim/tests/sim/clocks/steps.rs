@@ -199,3 +199,45 @@ fn hidden_pause_serves_no_local_read_beyond_its_staleness_bound() {
 fn known_issue_hidden_pause_serves_a_local_read_to_a_caller_without_a_clock() {
     read_after_hidden_pause(SECOND * 2 / 3, true, false);
 }
+
+/// The leader and one follower are cut off from the store and the others, so only the follower's pings show the pause.
+#[test]
+fn follower_takes_no_old_proof_from_a_leader_whose_pause_was_hidden() {
+    for pause in [2 * SECOND, 6 * SECOND] {
+        let mut simulation = Simulation::new(Scenario::new_healthy(0, 4));
+        simulation.run_scripts(0..4, |_| create_schema()).unwrap();
+        simulation.run_for(3 * SECOND).unwrap();
+        let (leader_index, followers) =
+            (simulation.list_nodes(NodeRole::Leader)[0], simulation.list_nodes(NodeRole::Follower));
+        let script = vec![read_hold(Consistency::Local); 2000];
+        simulation.add_client(ClientSettings::new_pinned(followers[0]), Workload::new_scripted(script));
+        simulation.run_for(SECOND / 2).unwrap();
+        for index in [leader_index, followers[0]] {
+            simulation.inject_fault(Fault::Node(Target::Node(index), NodeFault::DisconnectStore));
+            for (source, destination) in followers[1..].iter().flat_map(|other| [(index, *other), (*other, index)]) {
+                simulation.inject_fault(Fault::Node(Target::Node(source), NodeFault::BlockPathTo(destination)));
+            }
+        }
+        let suspension = NodeFault::Suspend { duration: pause, stops_monotonic_clock: true };
+        simulation.inject_fault(Fault::Node(Target::Node(leader_index), suspension));
+        assert!(simulation.measure_write(followers[1]).unwrap() < pause - SECOND / 2);
+        simulation.run_for(pause + 2 * SECOND).unwrap();
+    }
+}
+
+/// A write is in flight for good, and the barrier of a new connection names it.
+#[test]
+fn new_connection_reads_while_puts_fail() {
+    let mut simulation = Simulation::new(Scenario::new_healthy(0, 3));
+    simulation.run_scripts(0..3, |_| create_schema()).unwrap();
+    let position = simulation.get_oracle().get_position();
+    fail_requests(&mut simulation, &["PUT"]);
+    simulation.add_client(ClientSettings::new_pinned(0), Workload::new_single(create_hold(60_000)));
+    simulation.run_for(SECOND / 10).unwrap();
+    for consistency in [Consistency::Stale, Consistency::AtPosition(position)] {
+        let (started_at, read_count) = (simulation.get_time(), simulation.get_statistics().read_count);
+        simulation.run_scripts(0..3, |_| vec![read_hold(consistency)]).unwrap();
+        assert_eq!(simulation.get_statistics().read_count, read_count + 3, "{consistency:?}");
+        assert!(simulation.get_time() - started_at < SECOND / 2, "{consistency:?}");
+    }
+}
