@@ -15,4 +15,5 @@ The first version recorded whatever the second GET showed, and `downtime_with_ri
 
 **What stays.** A node of 0.4.0 that takes over drops the period itself. Release 0.6.0 is supported only beside 0.5.0.
 
-**Tests.** The three `period_without_a_reading_survives_a_failover_...` tests, as they were before `2cb0e549`.
+**Tests.** The three `period_without_a_reading_survives_a_failover_...` tests, as they were before `2cb0e549`. Other changes had moved their seed, so they pass without the fix too;
+`period_without_a_reading_survives_failovers_at_version_4_on_other_seeds` fails without it.
