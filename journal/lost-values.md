@@ -37,4 +37,5 @@ A delete computes a row's entries from its value.
 
 ## Not built
 
-The primary does not read a value back from its mirror, nor a mirror from its primary. A `stale` read of the mirror's nodes returns it, if the copy had it before the loss.
+The primary reads a synchronous mirror's copy of a segment, but does not search a mirror's log or tables. A `stale` read of the mirror's nodes returns such a value.
+A mirror's nodes have no access to the primary, so a segment that only the mirror's bucket loses gets markers there.

@@ -1,14 +1,17 @@
 //! Builds, writes and serves this node's segments. None of it runs on a thread that a hold needs.
 
+use std::ops::Range;
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::task::SpawnExt;
+use futures::{StreamExt, stream};
 use slotdb_cluster::wire::requests::{read_from_writer, search_copies};
 use slotdb_cluster::{Input, OperationId, SegmentJob};
 use slotdb_format::segment::SegmentName;
 use slotdb_format::store::StoreResponse;
+use slotdb_format::stored::witness::WitnessLocation;
 use slotdb_lsm::compaction::Spawner;
 use slotdb_store::{SegmentFetcher, start_threads};
 
@@ -29,9 +32,12 @@ impl Segments {
         fetcher.set_peers(Box::new(move |name, range| {
             read_from_writer(&*peer_client, name, range, |timeout| async move { tokio::time::sleep(timeout).await })
         }));
-        let peer_client = context.peer_client.clone();
+        let (peer_client, weak_context) = (context.peer_client.clone(), Arc::downgrade(&context));
         fetcher.set_copy_search(Box::new(move |name, range| {
-            search_copies(&*peer_client, name, range, |timeout| async move { tokio::time::sleep(timeout).await })
+            let mirrored = stream::once(read_from_mirror(weak_context.clone(), name, range.clone()));
+            let cached =
+                search_copies(&*peer_client, name, range, |timeout| async move { tokio::time::sleep(timeout).await });
+            stream::select(cached, mirrored.filter_map(async |copy| copy.map(Ok))).boxed()
         }));
         Self { context, fetcher, threads: None }
     }
@@ -63,4 +69,18 @@ impl Segments {
             context.inputs.push_completion(Event::Input(Input::Store { operation_id, response }));
         });
     }
+}
+
+/// A synchronous mirror has a copy of each segment. An outage of the mirror must stop no checkpoint, so it gives `None`.
+async fn read_from_mirror(context: Weak<Context>, name: SegmentName, range: Range<u64>) -> Option<Bytes> {
+    let context = context.upgrade()?;
+    let client = context.mirror_client.lock().clone()?;
+    let open_timeout = context.options.bucket.get_request_timeout();
+    // The threads of a flush have no sockets.
+    let task = context.runtimes.background.spawn(async move {
+        let mirror = tokio::time::timeout(open_timeout, client.open_for_writes(WitnessLocation::Mirror)).await;
+        mirror.ok()?.ok()?.bucket.get_segment_range(name, range).await
+    });
+    drop(context);
+    task.await.ok()?
 }

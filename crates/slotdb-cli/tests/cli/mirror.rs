@@ -355,18 +355,52 @@ fn mirror_has_the_values_of_segments() {
     assert_eq!(scan_values(&regions.start_mirror_node(), &["seats"]), json!([1, 2]));
 }
 
+/// Seats 1 to 3 are in segments of both regions, and in no checkpoint. Also returns the position of the last.
+fn write_mirrored_segments() -> (Regions, Server, Value) {
+    let regions = Regions { east: Store::start(), west: Store::start() };
+    let arguments = ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", "600000", "--segments", "all"];
+    let primary = Server::start(&mut create_command(&regions.east, &regions.west, LIVE, &arguments));
+    run_client(&primary, &["create-table", "seats"]);
+    add_mirror(&regions.east, &regions.west, &primary, [LIVE, MIRROR]).expect_exit_code(0);
+    run_client(&primary, &["mirror", "set", "--mode", "sync"]);
+    let [.., position] = ["1", "2", "3"].map(|key| put_row(&primary, &["seats", key, key]));
+    (regions, primary, position)
+}
+
+fn delete_segments(store: &Store, url: &str) {
+    let client = store.open_client(url);
+    let paths =
+        store.runtime.block_on(client.list_objects("segments", None).map_ok(|object| object.path).try_collect());
+    store.runtime.block_on(client.delete_objects(paths.unwrap())).unwrap();
+}
+
+#[test]
+fn checkpoint_takes_a_lost_segment_from_a_synchronous_mirror() {
+    let (regions, primary, position) = write_mirrored_segments();
+    drop(primary);
+    delete_segments(&regions.east, LIVE);
+    let primary = regions.start_primary_node();
+    regions.east.wait_for_checkpoint(&position);
+    assert_eq!(scan_values(&primary, &["seats"]), json!([1, 2, 3]));
+}
+
+#[test]
+fn promotion_passes_a_lost_segment_and_keeps_its_rows() {
+    let (regions, primary, _) = write_mirrored_segments();
+    run_client(&primary, &["mirror", "set", "--mode", "async"]);
+    regions.wait_until_mirrored(&primary, &put_row(&primary, &["seats", "4", "4"]), 60).unwrap();
+    drop(primary);
+    delete_segments(&regions.west, MIRROR);
+    regions.run_promote().expect_exit_code(0);
+    let node = regions.start_mirror_node();
+    node.run_client(&["get", "seats", "2"]).expect_error("row (2) of table \"seats\" was lost");
+    assert_eq!(run_client(&node, &["get", "seats", "4"])[0]["value"], 4);
+}
+
 #[test]
 fn promotion_reads_the_segments_that_were_written_to_a_synchronous_mirror() {
     for is_lossless in [true, false] {
-        let regions = Regions { east: Store::start(), west: Store::start() };
-        let arguments = ["bench", "node", "--listen", "127.0.0.1:0", "--segments", "all"];
-        let primary = Server::start(&mut create_command(&regions.east, &regions.west, LIVE, &arguments));
-        run_client(&primary, &["create-table", "seats"]);
-        add_mirror(&regions.east, &regions.west, &primary, [LIVE, MIRROR]).expect_exit_code(0);
-        run_client(&primary, &["mirror", "set", "--mode", "sync"]);
-        for key in ["1", "2", "3"] {
-            put_row(&primary, &["seats", key, key]);
-        }
+        let (regions, primary, _) = write_mirrored_segments();
         if !is_lossless {
             run_client(&primary, &["mirror", "set", "--mode", "async"]);
         }

@@ -162,7 +162,7 @@ impl Bucket {
         self.direct_stores.is_none()
     }
 
-    pub(crate) fn get_request_timeout(&self) -> Duration {
+    pub fn get_request_timeout(&self) -> Duration {
         self.request_timeout
     }
 
