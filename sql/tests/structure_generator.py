@@ -149,6 +149,7 @@ class StructureGenerator:
                 *[f"({operand} = 0 OR 6 / {operand} > 2)"] * (sql_type == "bigint" and may_divide),
                 f"({operand} IS {self.choose(['', 'NOT ', 'NOT '])}NULL)",
                 f"({operand} {self.choose(['', 'NOT '])}IN ({', '.join(constants)}))",
+                f"({operand} IN (nullif({self.choose_value(scope.values, sql_type)}, {constants[0]}), {constants[1]}))",
             ]
         )
 

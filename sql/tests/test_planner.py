@@ -53,6 +53,9 @@ QUERIES = {
     "guarded quotient": "SELECT id FROM purchases WHERE seats <> 0 AND 6 / seats > 2",
     "guarded quotient in OR": "SELECT id FROM purchases WHERE seats = 0 OR 6 / seats > 2",
     "guarded quotient in CASE": "SELECT id, CASE WHEN seats <> 0 AND 6 / seats > 2 THEN 1 END FROM purchases",
+    "CASE in a list": "SELECT id FROM purchases WHERE event + 1 IN (nullif(seats, 3), 4)",
+    "computed column in a list": """SELECT id FROM (SELECT id, event, nullif(seats, 3) AS k FROM purchases) p
+        WHERE event + 1 IN (k, 4)""",
     "mirrored equality": "SELECT id FROM purchases WHERE event = 1 AND 1 = event",
     "mirrored bound": "SELECT id FROM purchases WHERE event >= 1 AND 1 < event",
     "NULL bound": "SELECT id FROM purchases WHERE event > NULL AND event > 1",

@@ -54,7 +54,14 @@ impl Binder<'_> {
             Expr::InList(test) => {
                 let operands = self.bind_all([*test.expr].into_iter().chain(test.list), scope)?;
                 let mut operands = self.unify_compared(operands, "IN", scope)?;
-                operands.remove(0).in_list(operands, test.negated)
+                // DataFusion takes an item for a constant if it is one for an empty batch, as CASE can be, and as a
+                // column can become when its filter moves. A kernel's result never is.
+                let items = operands.drain(1..).map(|item| match item {
+                    Expr::Literal(..) => Ok(item),
+                    item => self.call_kernel(Operation::Argument, vec![item.clone()], scope.get_arrow_type(&item)?),
+                });
+                let items = items.collect::<Result<_>>()?;
+                operands.remove(0).in_list(items, test.negated)
             }
             Expr::Case(case) => self.bind_case(case, scope)?,
             Expr::ScalarFunction(call) => self.bind_call(call.args, scope)?,
