@@ -9,7 +9,10 @@ With two buckets and a partition between them, both cannot hold without the oper
 | Wait out a lease | `--witness`, cluster version 6, and clock rates within 10% | 5.5 s, beside the replay. An outage of both the mirror and the third bucket stops the primary after 5 s. So does a node whose own reads and whose leader's all fail |
 | `--primary-stopped` | The operator | Without it, the refusal comes after the store's retries of up to 20 s |
 
-A synchronous promotion uses none, and is as fast as before.
+A synchronous promotion uses none. With a third bucket it reads the mirror's witness once more.
+
+On an idle, nearly empty database with the emulator's profile `brief`, `promote --accept-loss` took 1.3 s with `--primary-stopped`, 2.3 s with the seal and 6.8 s with the lease. The refusal took 20.9 s beside a closed port.
+Each is one run of a debug build on a busy machine. A busy primary was not timed.
 
 ## Options
 

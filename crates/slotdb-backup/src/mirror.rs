@@ -14,7 +14,9 @@ use slotdb_format::store::PutCondition;
 use slotdb_format::stored::witness::{Witness, WitnessLocation, WitnessStatus};
 use slotdb_format::wire::MIRROR_SLOT_INTERVAL;
 use slotdb_lsm::compaction::TreeConfig;
-use slotdb_mirror::{OldPrimary, Promoter, Promotion, find_promotion, finish_copy, read_witness};
+use slotdb_mirror::{
+    OldPrimary, Promoter, Promotion, find_promotion, finish_copy, read_witness, read_witness_with_fork,
+};
 use slotdb_mirror::{RESERVATION, check_reservation, create_reservation, require_location};
 use slotdb_store::{ObjectClient, RETRY_TIMEOUT, StorageConfig, create_table_cache, start_engine, start_threads};
 
@@ -108,14 +110,12 @@ pub async fn promote_database(
 /// Fails unless `mirror` was a mirror of the database `primary_id`, and its promotion has finished.
 pub async fn read_promotion(mirror: &ObjectClient, primary_id: DatabaseId) -> Result<Promotion, StorageError> {
     let record = read_newest(mirror).await?.record;
-    let problem = match read_witness(mirror).await?.filter(|(witness, _)| witness.primary_id == primary_id) {
+    let problem = match read_witness_with_fork(mirror).await?.filter(|witness| witness.primary_id == primary_id) {
         None => format!("the prefix holds no mirror of database {primary_id}"),
-        Some((witness @ Witness { status: WitnessStatus::Promoted, .. }, _)) => {
-            match find_promotion(&record, &witness) {
-                Some(promotion) => return Ok(promotion),
-                None => "the promotion of the mirror has not finished; run `slotdb promote` again".to_owned(),
-            }
-        }
+        Some(witness @ Witness { status: WitnessStatus::Promoted, .. }) => match find_promotion(&record, &witness) {
+            Some(promotion) => return Ok(promotion),
+            None => "the promotion of the mirror has not finished; run `slotdb promote` again".to_owned(),
+        },
         Some(_) => "the mirror has not been promoted, so no write is lost".to_owned(),
     };
     Err(StorageError::InvalidArgument(problem))

@@ -20,4 +20,4 @@ pub use identity::{read_mirror_checkpoint, require_location};
 pub use promotion::{Promoter, Promotion, find_promotion};
 pub use reservation::{RESERVATION, check_reservation, create_reservation};
 pub use source::BatchQueue;
-pub use witness::{check_witness, detach_mirror, read_witness, revoke_settings};
+pub use witness::{check_witness, detach_mirror, read_witness, read_witness_with_fork, revoke_settings};

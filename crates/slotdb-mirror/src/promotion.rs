@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use slotdb_checkpoint::{
     CheckpointRecord, Engine, Newest, REPLAY_STEP_BYTES, StorageError, publish_record, read_newest,
 };
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{DatabaseId, NodeId, Position};
 use slotdb_format::log::{EpochMode, EpochRole, LiveEpoch, LogCursor, LogHead, SealedBatch};
 use slotdb_format::model::MirrorMode;
@@ -26,7 +27,7 @@ use crate::fence::{OldPrimary, fence_primary, has_witness_lease};
 use crate::history::{draw_start_position, restart_history};
 use crate::identity::read_mirror_checkpoint;
 use crate::source::{BatchQueue, BatchSource};
-use crate::witness::{raise_status, read_witness, update_witness};
+use crate::witness::{raise_status, read_witness, read_witness_with_fork, record_lossless_fork, update_witness};
 
 /// A longer tail of the log is read twice.
 const MAX_QUEUED_BYTES: usize = 1 << 30;
@@ -48,8 +49,7 @@ struct Fork {
     /// Just after the promoting claim.
     cursor: LogCursor,
     is_lossless: bool,
-    /// As in [`has_witness_lease`].
-    has_witness_lease: bool,
+    catalog: Arc<Catalog>,
     /// The last batches before it.
     queue: BatchQueue,
     /// The end of the last of those that refers to a segment.
@@ -104,12 +104,14 @@ where
             if record.cursor.get_role().mode == EpochMode::Async {
                 return self.read_promotion(&record).await;
             }
-            let Some(Fork { cursor: fork, queue, last_reference_position, has_witness_lease, .. }) = &lossy_fork else {
+            let Some(Fork { cursor: fork, queue, last_reference_position, catalog, .. }) = &lossy_fork else {
                 match self.end_log(&record).await? {
                     Some(fork) if fork.cursor.get_role().mode == EpochMode::Async => {
                         return self.read_promotion(&record).await;
                     }
-                    Some(Fork { cursor, is_lossless: true, .. }) if self.continue_log(cursor).await? => {
+                    Some(Fork { cursor, catalog, is_lossless: true, .. })
+                        if self.continue_log(cursor, catalog.get_cluster_version()).await? =>
+                    {
                         return Ok(Promotion::new_lossless(cursor.head.position, Some(cursor.head.time)));
                     }
                     fork => lossy_fork = fork.filter(|fork| !fork.is_lossless),
@@ -122,7 +124,7 @@ where
             source.min_queued_position = *last_reference_position;
             let fencing = async {
                 if !is_fenced {
-                    fence_primary(old_primary, *has_witness_lease, mirror).await?;
+                    fence_primary(old_primary, has_witness_lease(catalog), mirror).await?;
                 }
                 Ok::<_, StorageError>(())
             };
@@ -144,7 +146,7 @@ where
     }
 
     async fn read_promotion(&self, record: &CheckpointRecord) -> Result<Promotion, StorageError> {
-        let promotion = read_witness(self.mirror).await?.and_then(|(witness, _)| find_promotion(record, &witness));
+        let promotion = read_witness_with_fork(self.mirror).await?.and_then(|witness| find_promotion(record, &witness));
         promotion
             .ok_or_else(|| StorageError::InvalidArgument("the prefix holds a database that is no mirror".to_owned()))
     }
@@ -211,23 +213,16 @@ where
             TakeoverResult::Active(epoch) => epoch.get_read_cursor(),
             TakeoverResult::Refused(cursor) => cursor,
         };
-        let is_lossless = is_synchronous(&catalog.lock(), revoked_revision);
-        let has_witness_lease = has_witness_lease(&catalog.lock());
-        let fork = Fork {
-            cursor,
-            is_lossless,
-            has_witness_lease,
-            queue,
-            last_reference_position: last_reference_position.into_inner(),
-        };
+        let catalog = catalog.into_inner();
+        let is_lossless = is_synchronous(&catalog, revoked_revision);
+        let fork =
+            Fork { cursor, is_lossless, catalog, queue, last_reference_position: last_reference_position.into_inner() };
         Ok((cursor.get_role().mode != EpochMode::Copy).then_some(fork))
     }
 
     /// Makes the log after `fork` that of a primary, whose nodes then elect a leader. Returns whether it is one.
-    async fn continue_log(&mut self, fork: LogCursor) -> Result<bool, StorageError> {
-        let record_fork =
-            |witness: &Witness| Ok(Witness { lossless_fork: Some(fork.head.position), ..witness.clone() });
-        let recording = update_witness(self.mirror, self.mirror_id, record_fork);
+    async fn continue_log(&mut self, fork: LogCursor, cluster_version: ClusterVersion) -> Result<bool, StorageError> {
+        let recording = record_lossless_fork(self.mirror, self.mirror_id, (fork.head.position, cluster_version));
         let Some(tail) = futures::try_join!(read_log(self.mirror, fork, drop), recording)?.0 else { return Ok(false) };
         if tail.get_cursor().get_role().mode == EpochMode::Async {
             return Ok(true);

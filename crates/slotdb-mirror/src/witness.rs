@@ -1,15 +1,49 @@
 //! Reads and raises the witness.
 use slotdb_checkpoint::{CheckpointBucket, StorageError};
-use slotdb_format::ids::DatabaseId;
+use slotdb_format::cluster_version::ClusterVersion;
+use slotdb_format::ids::{DatabaseId, Position};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::witness::{Witness, WitnessReading, WitnessStatus};
 
 use crate::MirrorBucket;
 
+/// The witness with the fork of a promotion without loss. Some stores accept one write a second to a key, and the promoter
+/// has just raised the witness itself.
+const FORK_PATH: &str = "fork";
+
 /// `None` if the prefix was never a mirror.
 pub async fn read_witness(mirror: &impl CheckpointBucket) -> Result<Option<(Witness, ObjectVersion)>, StorageError> {
-    let path = ObjectName::Witness.to_string();
+    read_witness_at(mirror, ObjectName::Witness.to_string()).await
+}
+
+/// As [`read_witness`], with [`Witness::lossless_fork`] once a promoter has recorded that.
+pub async fn read_witness_with_fork(mirror: &impl CheckpointBucket) -> Result<Option<Witness>, StorageError> {
+    let (witness, fork) = futures::try_join!(read_witness(mirror), read_witness_at(mirror, FORK_PATH.to_owned()))?;
+    let Some((witness, _)) = witness else { return Ok(None) };
+    Ok(Some(fork.map(|(fork, _)| fork).filter(|fork| fork.mirror_id == witness.mirror_id).unwrap_or(witness)))
+}
+
+/// Records the `fork_position` of the mirror `mirror_id`, whose witness is `Promoted`. Release 0.5.0 finds it only in the
+/// witness itself.
+pub(crate) async fn record_lossless_fork(
+    mirror: &impl CheckpointBucket,
+    mirror_id: DatabaseId,
+    (fork_position, cluster_version): (Position, ClusterVersion),
+) -> Result<(), StorageError> {
+    let add_fork = |witness: &Witness| Witness { lossless_fork: Some(fork_position), ..witness.clone() };
+    if cluster_version < ClusterVersion::V6 {
+        return update_witness(mirror, mirror_id, |witness| Ok(add_fork(witness))).await.map(drop);
+    }
+    let witness = update_witness(mirror, mirror_id, |witness| Ok(witness.clone())).await?;
+    // Every promoter finds the same fork.
+    mirror.put_object(FORK_PATH, add_fork(&witness).encode(), PutCondition::Overwrite).await
+}
+
+async fn read_witness_at(
+    mirror: &impl CheckpointBucket,
+    path: String,
+) -> Result<Option<(Witness, ObjectVersion)>, StorageError> {
     let Some(object) = mirror.get_object(&path).await? else { return Ok(None) };
     let witness = Witness::decode(&object.bytes).map_err(|source| StorageError::Damaged { path, source })?;
     Ok(Some((witness, object.version)))

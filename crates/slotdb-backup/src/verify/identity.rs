@@ -6,7 +6,7 @@ use slotdb_format::ids::DatabaseId;
 use slotdb_format::log::EpochMode;
 use slotdb_format::store::ObjectName;
 use slotdb_format::stored::witness::{Witness, WitnessLocation, WitnessStatus};
-use slotdb_mirror::{read_witness, require_location};
+use slotdb_mirror::{read_witness_with_fork, require_location};
 use slotdb_store::{ObjectClient, parse_bucket_url};
 
 use super::VerifyReport;
@@ -57,7 +57,7 @@ async fn verify_witness(
     is_required: bool,
 ) -> Result<Option<Witness>, StorageError> {
     let path = ObjectName::Witness.to_string();
-    match read_witness(client).await?.map(|(witness, _)| witness) {
+    match read_witness_with_fork(client).await? {
         None if is_required => Err(StorageError::Missing { path }),
         Some(witness) if database_id.is_some_and(|id| id != witness.mirror_id) => {
             let source = DecodeError::Malformed(format!("it is that of another mirror, {}", witness.mirror_id));

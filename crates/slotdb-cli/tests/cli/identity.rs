@@ -226,6 +226,17 @@ async fn linked_nodes_without_the_store_do_not_hold_back_the_successor_of_a_cut_
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn seal_releases_a_running_successor_beside_linked_nodes_without_the_store() {
+    let store = Store::start();
+    let (_old_nodes, address) = start_nodes_without_store(&store).await;
+    store.run_command(OLD, &["restore", "--to", NEW]).expect_exit_code(0);
+    let node = store.start_node(NEW, &address, &[]);
+    wait_until("the node refuses clients", async || send_get(&node, "/v1/tables", None).await.0 == 421).await;
+    store.run_command(OLD, &["seal", "--successor", NEW]).expect_exit_code(0);
+    wait_until("the node serves", async || send_get(&node, "/v1/tables", None).await.0 == 200).await;
+}
+
 /// To all nodes, this is an outage in which a node starts on a test restore.
 #[tokio::test(flavor = "multi_thread")]
 async fn linked_nodes_without_the_store_hold_back_any_other_copy_until_a_named_remedy() {

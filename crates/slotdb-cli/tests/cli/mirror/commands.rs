@@ -479,6 +479,20 @@ fn promotion_refuses_the_mirror_of_a_primary_with_another_successor() {
 }
 
 #[test]
+fn promotion_without_loss_writes_the_witness_once() {
+    let (deployment, primary) = Deployment::start(None, "sync");
+    drop(primary);
+    let store = &deployment.store;
+    let fault = Fault::new(FaultKind::Delay { delay_ms: 1 }).with_operation(slotdb_emulator::Operation::Put);
+    let fault_id = store.emulator.add_fault(fault.with_key_substring("/witness")).unwrap();
+    let run_promote = || store.run_command(MIRROR, &["promote", "--json"]).expect_exit_code(0).parse_lines().remove(0);
+    let (first, second) = (run_promote(), run_promote());
+    assert_eq!(store.emulator.get_fault_status(fault_id).unwrap().injected_count, 1);
+    assert_eq!((&second["is_lossless"], &second["fork_position"]), (&json!(true), &first["fork_position"]));
+    store.run_command(LIVE, &["lost-writes"]).expect_exit_code(0);
+}
+
+#[test]
 fn late_revocation_of_a_deposed_leader_is_followed_by_a_new_synchronous_revision() {
     let (deployment, primary) = Deployment::start(Some(WITNESS), "automatic");
     let revoked = deployment.read_setting(&primary).unwrap();
