@@ -14,6 +14,9 @@ The same kind: `seal` with another successor or none, a manual `promote` after a
 
 **Cost.** Such a seal needs the witness, and every seal reads the log since the newest checkpoint once more. `--force` waits up to 5 s for each silent witness.
 
+**Wrong guess.** The first fix recognized the mirror by its URL alone. A second tester, a model, cut over to the same URL on another server, and got two databases again.
+A cut-over now always detaches: `cut_over_to_the_url_of_the_mirror_on_another_server_removes_the_mirror`. For `seal`, the mirror's URL as `--successor` still means the mirror.
+
 **Remains.** If neither the command nor the primary reaches any witness, `--force` rests on the operator's statement that the mirror's nodes are stopped. Nothing that the primary's side can read distinguishes that case from a promotion.
 
 **Rejected.** Refusing a cut-over while a mirror is set: `mirror remove` needs a running node, and a damaged source may have none.

@@ -120,7 +120,7 @@ pub async fn run_restore(args: RestoreArgs, source: &Source, printer: &mut Print
     // A seal cannot be undone, so whatever can fail is tried before it.
     bucket.check_requirements().await.context("cannot write to the destination; the source was not changed")?;
     let successor = Some(bucket.get_url().to_owned());
-    let plan = SealPlan::prepare(source, &args.access, successor).await.context(UNCHANGED_SOURCE)?;
+    let plan = SealPlan::prepare(source, &args.access, successor, true).await.context(UNCHANGED_SOURCE)?;
     if point.is_none() {
         return print_summary(&bucket, printer, cut_over(source, &bucket, &plan).await?);
     }

@@ -45,6 +45,8 @@ pub(super) struct SealPlan<'a> {
     source: &'a Source,
     access: &'a MirrorAccessArgs,
     seal: DatabaseSeal,
+    /// The successor is a new copy. It is never the mirror, although the servers of two providers may have the same URL.
+    is_cut_over: bool,
     is_sealed: bool,
     mirror: Option<MirrorSetting>,
     /// Set if a promotion of `mirror` would give a second successor.
@@ -53,7 +55,7 @@ pub(super) struct SealPlan<'a> {
 
 pub async fn run_seal(args: SealArgs, source: &Source, printer: &mut Printer) -> anyhow::Result<ExitCode> {
     confirm_seal(&args.confirmation, source).await?;
-    let plan = SealPlan::prepare(source, &args.access, args.successor.clone()).await?;
+    let plan = SealPlan::prepare(source, &args.access, args.successor.clone(), false).await?;
     let seal = async {
         if !plan.is_sealed && plan.mirror.is_some() && plan.detachment.is_none() {
             drain_inbox(&source.client).await?;
@@ -143,15 +145,21 @@ impl<'a> SealPlan<'a> {
         source: &'a Source,
         access: &'a MirrorAccessArgs,
         successor: Option<String>,
+        is_cut_over: bool,
     ) -> anyhow::Result<Self> {
         let seal = DatabaseSeal { successor };
         validate_seal(&seal)?;
         let (earlier_seal, mirror) =
             futures::try_join!(check_sealable(&source.client), read_mirror_setting(&source.client))?;
-        let mut plan = Self { source, access, seal, is_sealed: earlier_seal.is_some(), mirror, detachment: None };
+        let mut plan =
+            Self { source, access, seal, is_cut_over, is_sealed: earlier_seal.is_some(), mirror, detachment: None };
         earlier_seal.iter().try_for_each(|earlier_seal| plan.require_same_seal(earlier_seal))?;
         plan.detachment = plan.prepare_detachment(plan.mirror.as_ref()).await?;
         Ok(plan)
+    }
+
+    fn keeps_mirror(&self, mirror: &MirrorSetting) -> bool {
+        !self.is_cut_over && keeps_mirror(&self.seal, mirror)
     }
 
     fn require_same_seal(&self, seal: &DatabaseSeal) -> anyhow::Result<()> {
@@ -164,7 +172,7 @@ impl<'a> SealPlan<'a> {
     }
 
     async fn prepare_detachment(&self, mirror: Option<&MirrorSetting>) -> anyhow::Result<Option<Detachment>> {
-        let Some(mirror) = mirror.filter(|mirror| !keeps_mirror(&self.seal, mirror)) else { return Ok(None) };
+        let Some(mirror) = mirror.filter(|mirror| !self.keeps_mirror(mirror)) else { return Ok(None) };
         let options = self.source.args.to_options();
         let result = Detachment::prepare(self.access, &options, mirror, mirror.get_deciding_witness()).await;
         result.map(Some).map_err(|error| match error.is::<PromotedMirror>() {
@@ -196,7 +204,7 @@ impl<'a> SealPlan<'a> {
             detachment.detach_mirror().await?;
         }
         let Some(mirror) = mirror else { return Ok((last_position, None)) };
-        if keeps_mirror(&seal, mirror) && !is_detached(mirror) {
+        if self.keeps_mirror(mirror) && !is_detached(mirror) {
             return Ok((last_position, Some(mirror.clone())));
         }
         print_message(format_args!(

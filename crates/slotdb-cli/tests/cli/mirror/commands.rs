@@ -156,6 +156,14 @@ fn cut_over_removes_the_mirror_in_every_mode() {
 }
 
 #[test]
+fn cut_over_to_the_url_of_the_mirror_on_another_server_removes_the_mirror() {
+    let ((deployment, _primary), other_store) = (Deployment::start(Some(WITNESS), "automatic"), Store::start());
+    let arguments = ["restore", "--to", MIRROR, "--to-endpoint", &other_store.emulator.get_endpoint(), "--seal-source"];
+    deployment.store.run_command(LIVE, &arguments).expect_exit_code(0);
+    assert_eq!(deployment.read_witness_status(WITNESS), WitnessStatus::Detached);
+}
+
+#[test]
 fn cut_over_changes_nothing_unless_it_can_remove_the_mirror() {
     let (deployment, primary) = Deployment::start(Some(WITNESS), "sync");
     let (arguments, other_store) = (["restore", "--to", RESTORED, "--seal-source"], Store::start());
