@@ -61,6 +61,14 @@ fn every_workload_is_checked_across_a_leader_kill() {
     }
 }
 
+/// The preset's table of orders is not direct, and the campaign's order has a fault of the direct path within that time.
+#[test]
+fn the_national_preset_is_checked_in_a_fault_campaign() {
+    let flags = format!("onsale --preset national --scale 0.005 --warmup 0 --duration 30 --fault random {CHECK_FLAGS}");
+    let report = Output::collect(&mut create_bench_command(&flags), b"").expect_exit_code(0).parse_lines().remove(0);
+    assert_positive(&report, &["fault_count", "granted_hold_count", "order_count"]);
+}
+
 #[test]
 fn the_national_preset_is_checked_across_a_leader_kill() {
     let extras = "--order-idempotency-keys --http-watch-count 20 --stored-rows 1000 --scraper-rate 50";

@@ -143,7 +143,12 @@ pub async fn run_onsale(mut args: OnsaleArgs) -> anyhow::Result<Report> {
     );
     args.load.idempotency_keys |= fault.needs_idempotency_keys();
     args.checker.require_success |= fault == FaultName::RollingRestart;
-    if matches!(fault, FaultName::KillAfterFold | FaultName::KillAfterDirectAck) && args.load.route == RouteName::Auto {
+    ensure!(
+        !fault.needs_direct_orders() || args.load.accepts_direct_orders(),
+        "--fault {} needs --order-indexes 0 or 1, because a direct table cannot have a unique index",
+        fault.get_name()
+    );
+    if fault.needs_direct_orders() && args.load.route == RouteName::Auto {
         args.load.route = RouteName::Direct;
     }
     args.load.validate()?;

@@ -74,7 +74,7 @@ pub enum FaultName {
     RollingRestart,
     /// Add twice as many nodes; 5 s later, drain and stop each of the first. The workers learn the new nodes.
     ReplaceNodes,
-    /// All of the above that the storage profile allows except partial-store-failure and replace-nodes, in random order, shortened, for the whole run.
+    /// All of the above that the storage profile and the table of orders allow except partial-store-failure and replace-nodes, in random order, shortened, for the whole run.
     Random,
     /// With --mirror: kill every node, and promote the mirror. The nodes return, for 2 s without access to the mirror.
     RegionLoss,
@@ -99,6 +99,10 @@ impl FaultName {
 
     pub fn needs_zonal_buckets(self) -> bool {
         matches!(self, Self::ZonalBucketLoss | Self::ZoneLoss)
+    }
+
+    pub fn needs_direct_orders(self) -> bool {
+        matches!(self, Self::KillAfterFold | Self::KillAfterDirectAck)
     }
 
     pub fn needs_idempotency_keys(self) -> bool {
@@ -179,6 +183,7 @@ impl<'a> FaultInjector<'a> {
                     if remaining.is_empty() {
                         let all_faults = (FaultName::value_variants().iter().copied())
                             .filter(|fault| self.cluster.has_zonal_buckets || !fault.needs_zonal_buckets())
+                            .filter(|fault| self.load.accepts_direct_orders() || !fault.needs_direct_orders())
                             .filter(|fault| !fault.promotes_mirror());
                         remaining.extend(all_faults.filter(|fault| {
                             use FaultName::{PartialStoreFailure, Random, ReplaceNodes};
