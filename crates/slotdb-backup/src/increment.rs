@@ -11,9 +11,9 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use slotdb_checkpoint::{
     ArchiveReader, CheckpointBucket, CheckpointRecord, Newest, RetainedTables, StorageError, get_checkpoint_path,
-    read_newest, require_floor,
+    read_floor, read_newest, require_floor,
 };
-use slotdb_format::ids::Position;
+use slotdb_format::ids::{DatabaseId, Position};
 use slotdb_format::log::{EpochMode, LogHead};
 use slotdb_format::store::{InboxName, ObjectName, PutCondition};
 use slotdb_format::stored::inbox::get_fold_order;
@@ -50,7 +50,31 @@ pub async fn extend_backup(
     if is_backup(source).await? && read_copy_id(source).await? == copy_id {
         return Err(StorageError::InvalidArgument("the source and the destination are the same backup".to_owned()));
     }
-    let Newest { record: ref previous, floor_condition } = read_newest(destination).await?;
+    let (newest, mut is_publishing) = (read_newest(destination).await?, false);
+    let floor_condition = newest.floor_condition.clone();
+    let result =
+        write_increment(source, (destination, copy_id), newest, retention, on_progress, &mut is_publishing).await;
+    // A run that has published since has deleted objects that this one expects, which is no damage.
+    if result.is_err()
+        && !is_publishing
+        && read_floor(destination).await.is_ok_and(|(_, current)| current != floor_condition)
+    {
+        let cause =
+            "another run has extended the backup during this one, which has not changed it; run the command again";
+        return Err(StorageError::InvalidArgument(cause.to_owned()));
+    }
+    result
+}
+
+/// Extends the backup `copy_id` from its newest checkpoint. Sets `is_publishing` before its first write that changes the backup.
+async fn write_increment(
+    source: &ObjectClient,
+    (destination, copy_id): (&ObjectClient, DatabaseId),
+    Newest { record: ref previous, floor_condition }: Newest,
+    retention: Option<Duration>,
+    on_progress: &(dyn Fn(u64) + Sync),
+    is_publishing: &mut bool,
+) -> Result<CopySummary, StorageError> {
     let previous_end = previous.history.archive.get_end().unwrap_or(previous.cursor.head);
     retry_if_collected(source, |newest| check_source(source, newest, previous, previous_end)).await?;
 
@@ -126,6 +150,7 @@ pub async fn extend_backup(
 
     // A checkpoint's number is at least the generations of its tables.
     record.number = record.number.max(previous.number) + rand::random_range(1..=MAX_NUMBER_GAP);
+    *is_publishing = true;
     let summary = copy.publish_checkpoint(record).await?;
     for reservation in reservations {
         reservation.write_object(destination).await?;

@@ -29,11 +29,18 @@ const MAX_CONCURRENT_REQUESTS: usize = 64;
 
 /// Continues after a failure, since one object that cannot be deleted must not keep the others.
 pub(crate) async fn delete_paths(store: Arc<dyn ObjectStore>, paths: Vec<Path>) -> Result<(), BucketError> {
-    let batches = Vec::from_iter(paths.chunks(PATHS_PER_REQUEST).map(<[Path]>::to_vec));
+    let batches = create_batches(paths);
     let max_rate = (batches.len() as f64 / DELETION_DURATION.as_secs_f64()).max(SHORT_DELETION_RATE);
     let limiter = RateLimiter::new(THROTTLED_RATE.min(max_rate)..=max_rate, RATE_STEPS);
     let results = stream::iter(batches).map(|batch| delete_batch(&*store, batch, &limiter));
     results.buffer_unordered(MAX_CONCURRENT_REQUESTS).fold(Ok(()), async |result, next| result.and(next)).await
+}
+
+/// MinIO cannot answer a request that names a key twice.
+fn create_batches(mut paths: Vec<Path>) -> Vec<Vec<Path>> {
+    let mut seen_paths = HashSet::new();
+    paths.retain(|path| seen_paths.insert(path.clone()));
+    Vec::from_iter(paths.chunks(PATHS_PER_REQUEST).map(<[Path]>::to_vec))
 }
 
 async fn delete_batch(store: &dyn ObjectStore, mut paths: Vec<Path>, limiter: &RateLimiter) -> Result<(), BucketError> {
@@ -65,6 +72,11 @@ mod tests {
     use object_store::{ObjectStoreExt, PutPayload};
 
     use super::*;
+
+    #[test]
+    fn request_names_each_path_once() {
+        assert_eq!(create_batches(["b", "a", "b"].map(Path::from).to_vec()), [["b", "a"].map(Path::from)]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn large_deletion_is_spread_evenly_and_a_small_one_ends_early() {

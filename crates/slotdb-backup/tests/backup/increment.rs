@@ -7,12 +7,12 @@ use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use slotdb_backup::{LogPoint, back_up_database, extend_backup, restore_database, verify_database};
 use slotdb_checkpoint::{CheckpointRecord, Retention, get_checkpoint_path, read_newest};
-use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
+use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind, StorageProfile};
 use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::ids::{CheckpointNumber, IntentId, NodeId, Position, Sequence};
 use slotdb_format::model::{Insert, Intent, Operation, Submission};
 use slotdb_format::store::{InboxName, ObjectName};
-use slotdb_store::ObjectClient;
+use slotdb_store::{Bucket, ObjectClient};
 use slotdb_test_database::*;
 
 use crate::interruptions::{parse_inbox_number, write_insert};
@@ -188,6 +188,32 @@ async fn an_increment_keeps_the_old_name_of_an_insert_until_the_source_has_folde
     database.store.delete(&inbox_path.into()).await.unwrap();
     extend_backup(&database.client, &backup, None, &drop).await.unwrap();
     assert_eq!(list_paths(&store, "inbox").await, [] as [String; 0]);
+}
+
+#[tokio::test]
+async fn an_increment_that_loses_to_another_reports_no_damage() {
+    let emulator = Emulator::start(EmulatorConfig { profile: StorageProfile::None, ..Default::default() }).unwrap();
+    let (mut database, retention) = (create_source().await, Some(Duration::from_hours(24)));
+    let backup = ObjectClient::from_bucket(&open_bucket(&emulator.get_endpoint(), "backup"));
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+    database.write_batches(1).await;
+    let options =
+        open_bucket(&emulator.get_endpoint(), "backup").get_options().clone().with_credentials("loser", "secret");
+    let (source, slow_backup) = (database.client.clone(), ObjectClient::from_bucket(&Bucket::open(&options).unwrap()));
+    let fault = Fault::new(FaultKind::Hold).with_operation(slotdb_emulator::Operation::List).with_client("loser");
+    let fault_id = emulator.add_fault(fault.with_key_substring("/archive")).unwrap();
+    let run_winner = async {
+        while emulator.get_fault_status(fault_id).unwrap().blocked_count == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        database.write_batches(1).await;
+        extend_backup(&database.client, &backup, retention, &drop).await.unwrap();
+        emulator.remove_fault(fault_id).unwrap();
+    };
+    let (result, ()) = tokio::join!(extend_backup(&source, &slow_backup, retention, &drop), run_winner);
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains("another run has extended the backup"), "{message}");
+    assert_eq!(verify_database(&backup).await.unwrap().problems, []);
 }
 
 #[tokio::test]
