@@ -35,6 +35,16 @@ A delete computes a row's entries from its value.
 | Copy them into the marker from the row's log entry | It lacks those of an index that was built later |
 | **Scan each index of the table** | Always complete, and it needs no decision, so expiries do not wait for the timeout. It costs one scan for each transaction or chunk of expiries. Not timed on a large index |
 
+## What a tester found next
+
+A tester, a model, found three ways in which the first version lost a value that still had a copy.
+
+| Case | Response |
+|---|---|
+| A sealed database writes no checkpoint, so a restore gave up values that a running node had | The writer stores its unflushed segments again if a listing lacks them. A listing shows no flipped bit |
+| A mirror marked values that its primary had, and no command showed it | The checkpoint records that, `mirror status` shows an error, and `verify` reports every lost row. Stopping the mirror's checkpoints instead would also stop them if both regions lost the segment |
+| A writer that is paused for 55 s has left the members, and returns to a marker | Open. Only a repair of the rows on its return, or an operator's confirmation of each loss, would close it |
+
 ## Not built
 
 The primary reads a synchronous mirror's copy of a segment, but does not search a mirror's log or tables. A `stale` read of the mirror's nodes returns such a value.

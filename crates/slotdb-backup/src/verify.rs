@@ -1,6 +1,7 @@
 //! Reads every retained object and checks it.
 
 mod identity;
+mod lost_values;
 
 use std::collections::{HashSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -22,6 +23,7 @@ use slotdb_history::{read_recorded_slot, retry_if_collected};
 use slotdb_lsm::table::{TableInfo, verify_table};
 use tokio::sync::Mutex;
 
+use self::lost_values::find_lost_rows;
 use super::inbox::{list_inbox, read_objects};
 use super::legacy_clock::verify_time_lags;
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
@@ -64,9 +66,18 @@ pub async fn verify_database(client: &ObjectClient) -> Result<VerifyReport, Stor
     let mut report = VerifyReport::default();
     require_floor(client).await?;
     report.verify_identity(client, &read_newest(client).await?.record).await?;
-    let positions = retry_if_collected(client, |newest| verify_log(client, newest)).await;
-    let (log_positions, unconfirmed_after) = report.record_result(positions)?.unzip();
-    (report.log_positions, report.unconfirmed_after) = (log_positions, unconfirmed_after.flatten());
+    let log = retry_if_collected(client, |newest| verify_log(client, newest)).await;
+    if let Some(log) = report.record_result(log)? {
+        (report.log_positions, report.unconfirmed_after) = (Some(log.positions), log.unconfirmed_after);
+        report.problems.extend(log.lost_position.map(|position| {
+            StorageError::InvalidArgument(format!(
+                "the batch that ends at position {position} has a lost value; `slotdb log` names its row"
+            ))
+        }));
+    }
+    let lost_rows = find_lost_rows(client, &read_newest(client).await?.record).await;
+    let lost_rows = report.record_result(lost_rows)?;
+    report.problems.extend(lost_rows.unwrap_or_default());
     let mut verified_tables = HashSet::new();
     let progress = &Mutex::new((&mut report, &mut verified_tables));
     retry_with_older_checkpoints(client, |newest, choice| async move {
@@ -164,18 +175,33 @@ impl VerifyReport {
     }
 }
 
-/// Checks the hash chain from the oldest checkpoint on, and that every checkpoint lies on it. Returns the
-/// positions and [`VerifyReport::unconfirmed_after`].
-async fn verify_log(
-    client: &ObjectClient,
-    newest: CheckpointRecord,
-) -> Result<(RangeInclusive<Position>, Option<Position>), StorageError> {
+struct VerifiedLog {
+    positions: RangeInclusive<Position>,
+    /// See [`VerifyReport::unconfirmed_after`].
+    unconfirmed_after: Option<Position>,
+    /// The end of the first batch after the newest checkpoint that has a lost value, as that of a backup can.
+    lost_position: Option<Position>,
+}
+
+/// Checks the hash chain from the oldest checkpoint on, and that every checkpoint lies on it.
+async fn verify_log(client: &ObjectClient, newest: CheckpointRecord) -> Result<VerifiedLog, StorageError> {
     let start = newest.get_oldest_head();
     let mut scanner = create_strict_scanner(client, newest.clone(), start, UncopiedBatches::Include);
-    let end =
-        verify_chain(&newest, start.position, async || Ok(scanner.read_batch().await?.map(|batch| batch.get_head())))
-            .await?;
-    Ok((start.position..=end, scanner.get_unconfirmed_after()))
+    let mut lost_position = None;
+    let read_head = async || {
+        let Some(committed) = scanner.read_batch().await? else { return Ok(None) };
+        let head = committed.get_head();
+        if head.position > newest.cursor.head.position && committed.batch.entries.has_lost_values() {
+            lost_position.get_or_insert(head.position);
+        }
+        Ok(Some(head))
+    };
+    let end = verify_chain(&newest, start.position, read_head).await?;
+    Ok(VerifiedLog {
+        positions: start.position..=end,
+        unconfirmed_after: scanner.get_unconfirmed_after(),
+        lost_position,
+    })
 }
 
 /// Checks that every checkpoint of `newest` after `start` is among the results of `read_head`, and returns the last position.

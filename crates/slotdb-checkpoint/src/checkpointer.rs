@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::collections::HashSet;
 use slotdb_format::ids::Position;
-use slotdb_format::log::{CommittedBatch, LogCursor, LogHead};
+use slotdb_format::log::{CommittedBatch, EpochMode, LogCursor, LogHead};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::compaction::TreeWriter;
@@ -19,7 +18,7 @@ use crate::ports::{CheckpointBucket, StorageError};
 use crate::publish::{Publication, publish_record};
 use crate::purge::BaseJob;
 use crate::read::{Newest, read_newest};
-use crate::record::{CheckpointRecord, EngineState};
+use crate::record::{CheckpointRecord, EngineState, ValueLoss};
 use crate::retained::{PurgeStage, RetainedCheckpoint, RetainedHistory};
 use crate::retention::Retention;
 
@@ -166,8 +165,10 @@ impl Checkpointer {
             }
         }
 
-        written.state.has_early_markers |=
-            catalog.get_cluster_version() < ClusterVersion::V6 && pool.segments.policy.has_declared_loss();
+        let max_loss =
+            if cursor.get_role().mode == EpochMode::Copy { ValueLoss::MarkedByMirror } else { ValueLoss::Marked };
+        written.state.value_loss =
+            if pool.segments.policy.has_declared_loss() { max_loss } else { written.state.value_loss.min(max_loss) };
         check_generations(&parent, &written.state)?;
         if written.state.tables != parent.engine.tables {
             history.tables_changed_at = cursor.head.position;

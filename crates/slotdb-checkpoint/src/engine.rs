@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{CheckpointNumber, Position};
 use slotdb_format::log::{CommittedBatch, LogCursor, LogHead};
 use slotdb_format::time::Timestamp;
@@ -11,7 +10,7 @@ use slotdb_lsm::table::Manifest;
 use slotdb_txn::{Catalog, Checkpoint, SealedLayer, State, collect_changes, collect_sweep_changes, collect_table_rows};
 
 use crate::ports::StorageError;
-use crate::record::{CheckpointRecord, EngineState};
+use crate::record::{CheckpointRecord, EngineState, ValueLoss};
 
 /// A long replay calls [`Engine::apply_batches`] with about this many bytes of entries, which bounds its memory.
 pub const REPLAY_STEP_BYTES: usize = 128 << 20;
@@ -113,8 +112,11 @@ impl Engine {
         let mut written = self.write_tree(parent, changes.sources, flushed_runs, tree_head).await?;
         written.state.next_due_at = changes.is_sweep_pending.then_some(head.time).or(written.state.next_due_at);
         written.state.has_hashed_keys |= changes.has_hashed_keys;
-        written.state.has_early_markers = catalog.get_cluster_version() < ClusterVersion::V6
-            && (written.state.has_early_markers || batches.iter().any(|batch| batch.batch.entries.has_lost_values()));
+        if written.state.value_loss == ValueLoss::None
+            && batches.iter().any(|batch| batch.batch.entries.has_lost_values())
+        {
+            written.state.value_loss = ValueLoss::Marked;
+        }
         Ok(WrittenState { swept_position: changes.swept_position, ..written })
     }
 
@@ -172,7 +174,7 @@ fn create_state(
         metadata: manifest.encode(),
         next_due_at,
         has_hashed_keys: parent.engine.has_hashed_keys,
-        has_early_markers: parent.engine.has_early_markers,
+        value_loss: parent.engine.value_loss,
     }
 }
 

@@ -45,7 +45,7 @@ pub use lost_values::{LossPolicy, LostValueReader, SEGMENT_LOSS_TIMEOUT};
 pub use ports::{ArchiveStore, CheckpointBucket, ListedObject, StorageError};
 pub use publish::{Publication, publish_own_record, publish_record};
 pub use read::{Newest, read_checkpoint_before, read_floor, read_newest, read_record, read_retained, require_floor};
-pub use record::{CheckpointRecord, EngineState, INCOMPLETE_COPY};
+pub use record::{CheckpointRecord, EngineState, INCOMPLETE_COPY, ValueLoss};
 pub use recovery::{is_last_checkpoint, list_checkpoint_numbers, recover_archive_group, recover_history};
 pub use retained::{
     CHECKPOINT_DIRECTORY, PurgeProgress, PurgeStage, RetainedCheckpoint, RetainedHistory, UnarchivedLog,

@@ -79,6 +79,13 @@ impl SegmentFetcher {
         select_range(&read.now_or_never()?.ok()?, start, range)
     }
 
+    /// The name and the size of each kept segment that this node has written, in ascending order. No block starts at offset 0.
+    pub fn list_own_segments(&self) -> Vec<(SegmentName, u64)> {
+        let cache = self.cache.lock();
+        let ranges = cache.segments.iter().flat_map(|(name, ranges)| ranges.iter().map(|(range, _)| (*name, range)));
+        ranges.filter(|(_, range)| range.start == 0).map(|(name, range)| (name, range.end)).collect()
+    }
+
     /// Drops the segments whose names are before `time`.
     pub fn evict_segments(&self, time: Timestamp) {
         let mut cache = self.cache.lock();

@@ -9,6 +9,8 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::channel::mpsc;
@@ -16,7 +18,7 @@ use futures::future::OptionFuture;
 use futures::task::SpawnExt;
 use futures::{SinkExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use slotdb_checkpoint::{SEGMENT_LOSS_TIMEOUT, SegmentFetcher, StorageError, read_floor};
+use slotdb_checkpoint::{SEGMENT_LOSS_TIMEOUT, SegmentFetcher, StorageError, ValueLoss, read_floor};
 use slotdb_format::ids::{DatabaseId, NodeId, Position};
 use slotdb_format::log::{EpochMode, LogCursor, LogHead, SealedBatch};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
@@ -46,6 +48,8 @@ const SYNCHRONOUS_SLOT_COUNT: u32 = 50;
 const SYNCHRONOUS_WINDOW: u32 = 64;
 /// Its slots repeat unconfirmed batches up to this rate of bytes, all of which cross regions.
 const SYNCHRONOUS_BYTES_PER_SECOND: u64 = 150_000_000;
+const MIRROR_LOSS_ERROR: &str = "the mirror's bucket has lost values that this database may still have, so a promotion \
+    would lose them; remove the mirror and add it again";
 
 pub struct CopyTask<B> {
     pub primary: B,
@@ -86,6 +90,8 @@ struct Copier<B, F> {
     progress: Mutex<MirrorProgress>,
     on_progress: F,
     is_primary_sealed: bool,
+    /// The mirror has recorded a lost value by itself.
+    has_mirror_loss: AtomicBool,
 }
 
 /// Runs until it is dropped. `on_progress` must not block.
@@ -95,7 +101,8 @@ pub async fn run_copy<B: MirrorBucket>(task: CopyTask<B>, on_progress: impl Fn(M
 
 async fn run_copier<B: MirrorBucket>(task: CopyTask<B>, is_primary_sealed: bool, on_progress: impl Fn(MirrorProgress)) {
     let progress = MirrorProgress { mirror_id: task.mirror_id, cursor: task.cursor, ..MirrorProgress::default() };
-    let copier = Copier { task, progress: Mutex::new(progress), on_progress, is_primary_sealed };
+    let copier =
+        Copier { task, progress: Mutex::new(progress), on_progress, is_primary_sealed, has_mirror_loss: false.into() };
     futures::join!(copier.run_epochs(), copier.follow_checkpoints());
 }
 
@@ -110,6 +117,7 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
     }
 
     fn report_error(&self, error: Option<String>) {
+        let error = error.or_else(|| self.has_mirror_loss.load(Relaxed).then(|| MIRROR_LOSS_ERROR.to_owned()));
         self.update_progress(|progress| {
             if let Some(error) = error.as_ref().filter(|_| error != progress.error) {
                 tracing::warn!(%error, "cannot copy the log to the mirror");
@@ -281,6 +289,9 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
             {
                 let (head, record) = (newest.record.cursor.head, newest.record);
                 known_number = Some(record.number);
+                if record.engine.value_loss == ValueLoss::MarkedByMirror && !self.has_mirror_loss.swap(true, Relaxed) {
+                    self.report_error(None);
+                }
                 self.update_progress(|progress| {
                     progress.checkpoint_position = head.position;
                     progress.next_due_at =

@@ -13,7 +13,7 @@ use slotdb_format::segment::SegmentName;
 use slotdb_format::store::StoreResponse;
 use slotdb_format::stored::witness::WitnessLocation;
 use slotdb_lsm::compaction::Spawner;
-use slotdb_store::{SegmentFetcher, start_threads};
+use slotdb_store::{ObjectClient, SegmentFetcher, run_segment_repair, start_threads};
 
 use crate::NodeError;
 use crate::context::Context;
@@ -43,6 +43,11 @@ impl Segments {
     }
 
     pub fn start_job(&mut self, job: SegmentJob) {
+        if self.threads.is_none() {
+            let (bucket, fetcher) = (self.context.options.bucket.clone(), self.fetcher.clone());
+            let repair = async move { run_segment_repair(ObjectClient::from_bucket(&bucket), fetcher).await };
+            self.context.spawn_task(&self.context.runtimes.background, repair);
+        }
         let threads = match self.threads.take().map_or_else(|| start_threads("segment"), Ok) {
             Ok(threads) => self.threads.insert(threads),
             Err(error) => return self.context.stop(Err(NodeError::Internal(error.to_string()))),

@@ -42,12 +42,16 @@ impl CheckpointRecord {
         let cluster_version = self.catalog.get_cluster_version();
         if cluster_version >= ClusterVersion::V5 {
             let body = (self, self.engine.next_due_at, self.engine.has_hashed_keys, self.catalog.get_extension());
-            let version = if self.engine.has_early_markers { ClusterVersion::V6 } else { cluster_version };
-            return encode_object_of_version(
-                ObjectKind::Checkpoint,
-                version.max(cluster_version).to_number() as u16,
-                &body,
-            );
+            return match self.engine.value_loss {
+                ValueLoss::None => {
+                    encode_object_of_version(ObjectKind::Checkpoint, cluster_version.to_number() as u16, &body)
+                }
+                // Also before the raise: an earlier release would take a marker for a value.
+                loss => {
+                    let version = cluster_version.max(ClusterVersion::V6).to_number() as u16;
+                    encode_object_of_version(ObjectKind::Checkpoint, version, &(body, loss))
+                }
+            };
         }
         let version = if self.engine.has_hashed_keys { HASHED_KEYS_VERSION } else { FORMAT_VERSION };
         encode_object_of_version(ObjectKind::Checkpoint, version, &(self, self.engine.next_due_at))
@@ -61,15 +65,18 @@ impl CheckpointRecord {
             1 | 2 => (legacy::decode_record(version, bytes)?, Some(Timestamp(0))),
             FORMAT_VERSION | HASHED_KEYS_VERSION => decode_object(ObjectKind::Checkpoint, bytes)?,
             _ => {
-                let (mut record, next_due_at, extension): (Self, _, _);
-                (record, next_due_at, has_hashed_keys, extension) = decode_object(ObjectKind::Checkpoint, bytes)?;
+                let (mut record, next_due_at, extension, value_loss): (Self, _, _, _);
+                ((record, next_due_at, has_hashed_keys, extension), value_loss) =
+                    match decode_object(ObjectKind::Checkpoint, bytes) {
+                        Err(DecodeError::Malformed(_)) => decode_object(ObjectKind::Checkpoint, bytes)?,
+                        body => (body?, ValueLoss::None),
+                    };
+                record.engine.value_loss = value_loss;
                 Arc::make_mut(&mut record.catalog).set_extension(extension);
                 (record, next_due_at)
             }
         };
         (record.engine.next_due_at, record.engine.has_hashed_keys) = (next_due_at, has_hashed_keys);
-        record.engine.has_early_markers = u32::from(version) >= ClusterVersion::V6.to_number()
-            && record.catalog.get_cluster_version() < ClusterVersion::V6;
         if record.number != number {
             return Err(DecodeError::Malformed(format!("it was written as checkpoint {}", record.number)));
         }
@@ -140,10 +147,19 @@ pub struct EngineState {
     /// A purge has hashed a key in these tables or in earlier ones. Format 4 stores it as the version of the envelope.
     #[serde(skip)]
     pub has_hashed_keys: bool,
-    /// These tables may have the marker of a lost value, although the cluster version is below 6. It is stored as version 6
-    /// of the envelope, which stops the releases that would take a marker for a value.
+    /// From format 6 on, it ends the checkpoint unless it is `None`.
     #[serde(skip)]
-    pub has_early_markers: bool,
+    pub value_loss: ValueLoss,
+}
+
+/// Whether these tables or earlier ones have had the marker of a lost value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ValueLoss {
+    #[default]
+    None,
+    Marked,
+    /// The checkpointer of this mirror has written a marker, so its primary may have the value.
+    MarkedByMirror,
 }
 
 #[cfg(test)]
@@ -152,10 +168,10 @@ mod tests {
 
     #[test]
     fn marker_before_the_raise_to_version_6_gives_the_envelope_that_version() {
-        for (has_early_markers, expected) in [(false, 5), (true, 6)] {
+        for (value_loss, expected) in [(ValueLoss::None, 5), (ValueLoss::Marked, 6)] {
             let mut record = CheckpointRecord::default();
             Arc::make_mut(&mut record.catalog).apply_effect(&ClusterVersion::V5.to_effect());
-            record.engine.has_early_markers = has_early_markers;
+            record.engine.value_loss = value_loss;
             assert_eq!(get_format_version(&record.encode()), Ok(expected));
             assert_eq!(CheckpointRecord::decode(record.number, &record.encode()), Ok(record));
         }

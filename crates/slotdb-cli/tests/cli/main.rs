@@ -27,6 +27,7 @@ mod import_dialects;
 mod import_progress;
 mod indexes;
 mod interruptions;
+mod lost_values;
 mod maintenance;
 mod member_names;
 mod mirror;

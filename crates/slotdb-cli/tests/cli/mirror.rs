@@ -385,6 +385,21 @@ fn checkpoint_takes_a_lost_segment_from_a_synchronous_mirror() {
 }
 
 #[test]
+fn mirror_that_has_lost_values_continues_and_its_status_and_verification_say_so() {
+    let (regions, primary, position) = write_mirrored_segments();
+    delete_segments(&regions.west, MIRROR);
+    let mirror = regions.start_mirror_node();
+    std::thread::sleep(slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT);
+    wait_until("the mirror has a checkpoint", || {
+        get_status(&primary)["checkpoint_position"].as_u64() >= position.as_u64()
+    });
+    regions.wait_until_mirrored(&primary, &put_row(&primary, &["seats", "4", "4"]), 60).unwrap();
+    assert!(get_status(&primary)["error"].to_string().contains("has lost values"));
+    mirror.run_client(&["get", "seats", "2", "--stale"]).expect_error("row (2) of table \"seats\" was lost");
+    regions.west.run_command(MIRROR, &["verify"]).expect_exit_code(1);
+}
+
+#[test]
 fn promotion_passes_a_lost_segment_and_keeps_its_rows() {
     let (regions, primary, _) = write_mirrored_segments();
     run_client(&primary, &["mirror", "set", "--mode", "async"]);

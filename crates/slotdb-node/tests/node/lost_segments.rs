@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use slotdb::{Consistency, Database, KeyRange, Position, Scan};
-use slotdb_backup::{back_up_database, restore_database, verify_database};
+use slotdb_backup::{back_up_database, restore_database, seal_database, verify_database};
 use slotdb_checkpoint::{CheckpointBucket, SEGMENT_LOSS_TIMEOUT};
 use slotdb_emulator::Emulator;
+use slotdb_format::log::DatabaseSeal;
 use slotdb_format::store::PutCondition;
 use slotdb_node::NodeHandle;
 
@@ -51,6 +52,11 @@ fn assert_loss<T: std::fmt::Debug>(result: Result<T, slotdb::Error>, key: i64) {
     assert!(message.contains(&format!("row ({key}) of table {TABLE:?} was lost with object segments/")), "{message}");
 }
 
+async fn assert_problem(emulator: &Emulator, prefix: &str, expected_text: &str) {
+    let problems = verify_database(&open_client(emulator, prefix)).await.unwrap().problems;
+    assert!(matches!(&problems[..], [problem] if problem.to_string().contains(expected_text)), "{problems:?}");
+}
+
 /// Row 0 has been overwritten and row 1 deleted since the loss, and the others are lost.
 async fn assert_lost_rows(database: &Database) {
     assert_eq!(database.get(TABLE, 0).await.unwrap().row.unwrap().value, create_value(0, 2));
@@ -72,6 +78,17 @@ async fn checkpoint_takes_the_values_from_the_memory_of_their_writer() {
         }
         assert_round(&connect_client(&[start_segment_node(&emulator, "db", NO_CHECKPOINT_AGE).await]).await, 1).await;
     }
+}
+
+#[tokio::test]
+async fn writer_of_a_sealed_database_stores_its_lost_segments_again_for_a_restore() {
+    let emulator = start_emulator();
+    let (_writer, ..) = start_database(&emulator, NO_CHECKPOINT_AGE).await;
+    damage_segments(&emulator, Damage::Delete).await;
+    let [source, copy] = ["db", "copy"].map(|prefix| open_client(&emulator, prefix));
+    seal_database(&source, &DatabaseSeal { successor: None }).await.unwrap();
+    restore_database(&source, &copy, None, &drop).await.unwrap();
+    assert_round(&connect_client(&[start_segment_node(&emulator, "copy", NO_CHECKPOINT_AGE).await]).await, 1).await;
 }
 
 /// Returns a node that has never had the lost values, and the position after their first round.
@@ -97,7 +114,7 @@ async fn checkpoints_and_a_purge_continue_and_only_the_lost_rows_fail() {
     assert_lost_rows(&database).await;
     assert_loss(database.with_consistency(Consistency::AtPosition(position)).get(TABLE, 0).await, 0);
     assert_loss(database.watch(TABLE, KeyRange::prefix(7), Position(0)).next_change_set().await, 7);
-    assert_eq!(verify_database(&open_client(&emulator, "db")).await.unwrap().problems, []);
+    assert_problem(&emulator, "db", "row (2) of table").await;
 
     let purge_position = database.start_purge(None).await.unwrap();
     let deadline = tokio::time::Instant::now() + 3 * TIMEOUT;
@@ -108,6 +125,8 @@ async fn checkpoints_and_a_purge_continue_and_only_the_lost_rows_fail() {
     assert_lost_rows(&database).await;
     write_round(&database, 3).await;
     assert_round(&database, 3).await;
+    wait_for_checkpoint(&node, database.get_last_position()).await;
+    assert_eq!(verify_database(&open_client(&emulator, "db")).await.unwrap().problems, []);
 }
 
 #[tokio::test]
@@ -119,7 +138,9 @@ async fn restore_and_backup_of_a_stopped_database_have_every_later_write() {
     futures::try_join!(restore_database(&source, &first, None, &drop), back_up_database(&source, &backup, None, &drop))
         .unwrap();
     restore_database(&backup, &second, None, &drop).await.unwrap();
+    assert_problem(&emulator, "backup", "has a lost value").await;
     for prefix in ["first", "second"] {
+        assert_problem(&emulator, prefix, "row (2) of table").await;
         assert_lost_rows(&connect_client(&[start_segment_node(&emulator, prefix, NO_CHECKPOINT_AGE).await]).await)
             .await;
     }

@@ -1,0 +1,26 @@
+//! A database of format 6 whose checkpoint and archive have the marker of a lost value.
+
+use serde_json::json;
+
+use crate::store::*;
+
+const LOSS_TEXT: &str = r#"row (1) of table "orders" was lost with object segments/"#;
+
+#[test]
+fn stored_marker_fails_only_its_row_in_the_database_and_in_a_copy() {
+    let (store, directory) = (Store::start(), get_fixture_directory(6).with_file_name("format-6-lost-value/live"));
+    store.upload_directory(&directory, &directory);
+    let copy_url = format!("{LIVE}-restored");
+    store.run_command(LIVE, &["restore", "--to", &copy_url]).expect_exit_code(0);
+    assert!(store.run_command(LIVE, &["log"]).expect_exit_code(0).stdout.contains("value lost"));
+    for url in [LIVE, &copy_url] {
+        let report = store.run_command(url, &["verify"]).expect_exit_code(1);
+        assert!(format!("{}{}", report.stdout, report.stderr).contains(LOSS_TEXT), "{report:?}");
+        let node = store.start_node(url, "100");
+        node.run_client(&["get", "orders", "1"]).expect_error(LOSS_TEXT);
+        assert_eq!(node.run_client(&["put", "orders", "3", r#"{"code":"a"}"#]).exit_code, Some(3));
+        run_client(&node, &["delete", "orders", "1"]);
+        put_row(&node, &["orders", "3", r#"{"code":"a"}"#]);
+        assert_eq!(scan_values(&node, &["orders", "--index", "code"]), json!([{"code": "a"}, {"code": "b"}]));
+    }
+}
