@@ -15,7 +15,7 @@ pub mod segments;
 pub mod table;
 mod yielding;
 
-pub use base::{BaseReader, HeaderReader, LoadError, ScanPage, ScanRequest, SharedBase};
+pub use base::{BaseReader, HeaderReader, LoadError, ReadDepth, ScanPage, ScanRequest, SharedBase};
 pub use filter::{KeyFilter, KeyHash};
 pub use layer::{Layer, LayerBatch};
 pub use page_cache::{PageCache, PageExpiry};

@@ -275,6 +275,7 @@ pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut P
         result.and_then(|()| printer.flush()).inspect_err(|_| print_message(describe_stop(resume_position)))?;
         printed_position.store(position, Relaxed);
     }
+    print_message(describe_stop(watch.get_resume_position().0));
     Ok(ExitCode::SUCCESS)
 }
 

@@ -272,3 +272,17 @@ fn scan_is_filtered_projected_counted_and_split() {
     server.run_client(&["count", "seats", "--where", "state", "==", "paid"]).expect_error(r#"field "state""#);
     server.run_client(&["count", "seats", "--where", "n", "=", "1"]).expect_error("operator must be one of");
 }
+
+#[test]
+fn watch_that_reaches_its_limit_prints_where_to_resume() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = Server::start_dev(directory.path());
+    run_json(&server, &["create-table", "seats"], 0);
+    let positions = ["1", "2"].map(|key| run_json(&server, &["put", "seats", key, "0"], 0)[0]["position"].as_u64());
+    let read_resume_position = |flags: &[&str]| {
+        let output = server.run_client(&[&["watch", "seats", "--limit", "1"], flags].concat()).expect_exit_code(0);
+        output.stderr.split_once("stopped at --after ").and_then(|(_, position)| position.trim().parse().ok())
+    };
+    assert!((positions[0]..positions[1]).contains(&read_resume_position(&["--after", "0"])));
+    assert!(read_resume_position(&["--snapshot", "--prefix", "8"]) >= positions[1]);
+}

@@ -195,3 +195,28 @@ async fn a_foreign_or_malformed_subscription_fails_only_its_own_line_of_the_list
     let states = statuses.iter().map(|status| (&status.name[..], status.lag_ms > Some(0), status.error.is_some()));
     assert_eq!(Vec::from_iter(states), [("accounting", false, true), ("warehouse", true, false), ("(7)", false, true)]);
 }
+
+#[test]
+fn import_writes_nothing_of_a_file_that_does_not_fit_a_schema_or_an_index() {
+    let (store, directory) = (Store::start(), tempfile::tempdir().unwrap());
+    let (node, path) = (store.start_node(LIVE, "100"), directory.path().join("refunds.jsonl"));
+    run_client(&node, &["create-table", "refunds"]);
+    run_client(&node, &["set-schema", "refunds", "cents:integer"]);
+    run_client(&node, &["create-index", "refunds", "by_code", "code", "--unique"]);
+    let import_rows = |last_row: serde_json::Value, flags: &[&str]| {
+        let rows = (1..=3000).map(|id| json!({"id": id, "cents": 1, "code": id})).chain([last_row]);
+        std::fs::write(&path, String::from_iter(rows.map(|row| format!("{row}\n")))).unwrap();
+        let mut command = node.create_client_command(&["import", "refunds", path.to_str().unwrap(), "--key", "id"]);
+        crate::process::Output::collect(command.args(flags).env("SLOTDB_STATE_DIRECTORY", directory.path()), b"")
+    };
+    for (last_row, expected) in [
+        (json!({"id": 0, "cents": "n/a"}), "line 3001: row (0) does not fit the schema"),
+        (json!({"id": 0, "cents": 1, "code": [1]}), "line 3001: row (0) cannot be added to index"),
+        (json!({"id": 0, "cents": 1, "code": 7}), "lines 7 and 3001 have the same values in unique index"),
+    ] {
+        import_rows(last_row.clone(), &["--dry-run"]).expect_error(expected);
+        import_rows(last_row, &[]).expect_error(expected);
+        assert_eq!(scan_values(&node, &["refunds"]), json!([]));
+    }
+    import_rows(json!({"id": 0, "cents": 1}), &[]).expect_exit_code(0);
+}

@@ -73,6 +73,7 @@ async fn split_of_a_checkpoint_is_balanced_and_shows_no_deleted_key() {
     let (_service, state) = open_state(&database).await;
     let number = find_split_number(&state).await;
     assert!((3000..5000).contains(&number), "{number}");
+    assert_eq!(find_split_number(&State::new(state.get_checkpoint().clone().with_hashed_keys())).await, number);
     // The deletions stay in memory, so the checkpoint's samples are the same.
     let _ = database.state.install_checkpoint(state.get_checkpoint().clone());
     write_rows(&mut database, Vec::from_iter(number..number + 10), |_| MutationKind::Delete).await;

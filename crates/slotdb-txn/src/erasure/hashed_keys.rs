@@ -12,8 +12,9 @@ use futures::future::BoxFuture;
 use slotdb_format::block::{BlockSlice, Record, RecordHeader};
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::{LoggedValue, StateKey};
+use slotdb_format::model::KeyRange;
 use slotdb_lsm::table::ReadPriority;
-use slotdb_lsm::{BaseReader, LoadError, ScanRequest, SharedBase};
+use slotdb_lsm::{BaseReader, LoadError, ReadDepth, ScanRequest, SharedBase};
 
 use crate::key_hash::create_hashed_key;
 use crate::keyspace::IDEMPOTENCY_KEYS;
@@ -64,6 +65,8 @@ impl HashedKeyReader {
     }
 }
 
+// A default method would silently replace that of `inner`.
+#[deny(clippy::missing_trait_methods)]
 impl BaseReader for HashedKeyReader {
     fn get_cached(&self, key: &StateKey) -> Option<Option<Record>> {
         self.find_cached(key, |key| self.inner.get_cached(key))
@@ -88,6 +91,10 @@ impl BaseReader for HashedKeyReader {
 
     fn has_missing_table(&self) -> bool {
         self.inner.has_missing_table()
+    }
+
+    fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
+        self.get_with_priority(key, ReadPriority::Interactive)
     }
 
     fn get_with_priority<'a>(
@@ -120,6 +127,22 @@ impl BaseReader for HashedKeyReader {
             }
         }
         .boxed()
+    }
+
+    fn prefetch_blocks<'a>(
+        &'a self,
+        keys: &'a [&'a StateKey],
+        max_block_count: usize,
+    ) -> BoxFuture<'a, Result<usize, LoadError>> {
+        self.inner.prefetch_blocks(keys, max_block_count)
+    }
+
+    fn get_read_depth(&self) -> ReadDepth {
+        self.inner.get_read_depth()
+    }
+
+    fn list_samples(&self, keyspace: KeyspaceId, range: &KeyRange) -> Vec<(Bytes, u64)> {
+        self.inner.list_samples(keyspace, range)
     }
 
     fn get_run_count(&self) -> usize {

@@ -6,7 +6,7 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash, RandomState};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::task::Poll;
@@ -19,12 +19,13 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use slotdb::json::JsonKey;
 use slotdb::limits::{MAX_EVALUATED_BYTES, MAX_MUTATIONS, MAX_TTL_MS, MAX_VALUE_BYTES};
-use slotdb::model::{Mutation, MutationKind, Transaction};
+use slotdb::model::{Mutation, MutationKind, TableInfo, Transaction};
 use slotdb::{Database, Error, FailedCheck, FailureReason, Outcome, RefusalReason};
 use tokio::sync::mpsc;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::attempts::{AttemptId, StateFile, WINDOW_BATCHES};
+use super::constraints::list_unique_values;
 use super::create_progress_bar;
 use crate::data::output::{Incomplete, Printer, format_key};
 use crate::data::pinned_table::PinnedTable;
@@ -97,10 +98,11 @@ struct Writer<'a> {
 
 pub async fn import_rows(args: ImportArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
     let mut source = Source::open(args.source)?;
-    let has_table = database.list_tables().await?.iter().any(|info| *info.name == *args.table);
-    ensure!(has_table, "table {:?} does not exist; create it with `slotdb create-table`", args.table);
+    let Some(info) = database.list_tables().await?.into_iter().find(|info| *info.name == *args.table) else {
+        bail!("table {:?} does not exist; create it with `slotdb create-table`", args.table);
+    };
     let table = PinnedTable::open(database, &args.table).await?;
-    let digests = check_rows(&mut source).context("nothing was imported")?;
+    let digests = check_rows(&mut source, &info).context("nothing was imported")?;
     let mut summary = Summary { row_count: digests.iter().map(|digest| digest.row_count).sum(), ..Summary::default() };
     if args.dry_run {
         printer.print_item(&summary, |summary| format!("{} rows are valid", summary.row_count))?;
@@ -156,16 +158,20 @@ fn is_denial(error: &Error) -> bool {
     matches!(error, Error::Refused(RefusalReason::PermissionDenied(_)))
 }
 
-/// Memory is 8 bytes for each row. Equal hashes are confirmed against the keys in a second read.
-fn check_rows(source: &mut Source) -> anyhow::Result<Vec<BatchDigest>> {
+/// Memory is 8 bytes for each row, and as many for each of its unique index entries. Equal hashes are confirmed against
+/// the values in a second read.
+fn check_rows(source: &mut Source, table: &TableInfo) -> anyhow::Result<Vec<BatchDigest>> {
     let progress =
         create_progress_bar(Some(source.get_size_bytes()?), "checking {wide_bar} {bytes}/{total_bytes} {eta}")?;
     let (mut digests, mut key_hashes) = (Vec::new(), Vec::new());
+    let (hasher, now_ms) = (RandomState::new(), SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64);
     for notice in source.read_layout(&progress)? {
         progress.suspend(|| eprintln!("{notice}"));
     }
     read_batches(source, &progress, |batch| {
-        key_hashes.extend(batch.rows.iter().map(|row| xxh3_64(row.key.as_bytes())));
+        for row in &batch.rows {
+            key_hashes.extend(list_unique_values(table, row, now_ms)?.iter().map(|value| hasher.hash_one(value)));
+        }
         digests.push(batch.digest);
         Ok(())
     })?;
@@ -173,11 +179,13 @@ fn check_rows(source: &mut Source) -> anyhow::Result<Vec<BatchDigest>> {
     let repeated: HashSet<u64> = key_hashes.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]).collect();
     if !repeated.is_empty() {
         let mut line_numbers = HashMap::new();
-        source.read_rows(&ProgressBar::hidden(), &mut |SourceRow { line_number, key, .. }| {
-            if repeated.contains(&xxh3_64(key.as_bytes()))
-                && let Some(first_line_number) = line_numbers.insert(key.clone(), line_number)
-            {
-                bail!("lines {first_line_number} and {line_number} have the same key {}", format_key(&JsonKey(key)));
+        source.read_rows(&ProgressBar::hidden(), &mut |row| {
+            for value in list_unique_values(table, &row, now_ms)? {
+                if let Some(first_line_number) = line_numbers.get(&value) {
+                    bail!("lines {first_line_number} and {} have the same {}", row.line_number, value.describe());
+                } else if repeated.contains(&hasher.hash_one(&value)) {
+                    line_numbers.insert(value, row.line_number);
+                }
             }
             Ok(())
         })?;

@@ -5,6 +5,7 @@
 
 mod attempts;
 mod columns;
+mod constraints;
 mod destination;
 mod export;
 mod import;
