@@ -1,10 +1,12 @@
 //! Executes jobs on this node, for its own checkpointer or for another node's.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::task::SpawnExt;
 use slotdb_format::codec::encode_value;
 use slotdb_format::wire::JobStatistics;
@@ -54,7 +56,10 @@ impl JobWorker {
     /// Executes the job that another node has sent, on this worker's spawners. Dropping the future cancels it.
     pub async fn handle_request(&self, request: Bytes) -> Bytes {
         let worker = self.clone();
-        let response: JobResponse = self.spawn_task(async move { worker.execute_request(request).await }).await;
+        // A panic would otherwise stop each node that repeats the job.
+        let job = AssertUnwindSafe(async move { worker.execute_request(request).await }).catch_unwind();
+        let response: JobResponse =
+            self.spawn_task(job).await.unwrap_or_else(|_| Err("the job has panicked".to_owned()));
         encode_value(&response).into()
     }
 

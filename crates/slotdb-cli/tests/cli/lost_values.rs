@@ -1,7 +1,9 @@
 //! A database of format 6 whose checkpoint and archive have the marker of a lost value.
 
+use rustix::process::Signal;
 use serde_json::json;
 
+use crate::process::Server;
 use crate::store::*;
 
 const LOSS_TEXT: &str = r#"row (1) of table "orders" was lost with object segments/"#;
@@ -23,4 +25,22 @@ fn stored_marker_fails_only_its_row_in_the_database_and_in_a_copy() {
         put_row(&node, &["orders", "3", r#"{"code":"a"}"#]);
         assert_eq!(scan_values(&node, &["orders", "--index", "code"]), json!([{"code": "a"}, {"code": "b"}]));
     }
+}
+
+/// No node can tell a paused writer from a dead one.
+#[test]
+#[should_panic(expected = "was lost with object")]
+fn known_issue_writer_that_is_paused_past_the_loss_timeout_saves_its_lost_segment() {
+    let store = Store::start();
+    let arguments = ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", "600000", "--segments", "all"];
+    let writer = Server::start(&mut store.create_command(LIVE, &arguments));
+    run_client(&writer, &["create-table", "orders"]);
+    let position = put_row(&writer, &["orders", "1", "10"]);
+    writer.send_signal(Signal::STOP);
+    store.list_paths("segments").iter().for_each(|path| store.delete_object(path));
+    let successor = store.start_node(LIVE, "100");
+    std::thread::sleep(slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT * 4 / 3);
+    writer.send_signal(Signal::CONT);
+    store.wait_for_checkpoint(&position);
+    assert_eq!(scan_values(&successor, &["orders"]), json!([10]));
 }

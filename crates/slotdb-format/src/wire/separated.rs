@@ -123,6 +123,12 @@ impl EncodedSubmission {
         }
         let (unfolded, id, settled_below, _, operation, values) =
             decode_shared::<(Vec<Intent>, IntentId, Sequence, u32, Operation, SeparatedValues)>(self.as_bytes())?;
+        let is_valid = |value: &SeparatedValue| {
+            value.location.byte_count > 0 && operation.has_separable_value(value.mutation_index)
+        };
+        if !values.values.iter().all(is_valid) {
+            return Err(DecodeError::Malformed("a separated value is empty, or belongs to no mutation".to_owned()));
+        }
         Ok((Submission { unfolded, intent: Intent { id, settled_below, operation } }, Some(values)))
     }
 }
@@ -141,6 +147,13 @@ macro_rules! get_separable_value {
 }
 
 impl Operation {
+    /// Whether the mutation at `mutation_index`, or an insert at 0, stores a value whole.
+    fn has_separable_value(&self, mutation_index: usize) -> bool {
+        let mutation = self.get_transaction().and_then(|transaction| transaction.mutations.get(mutation_index));
+        mutation.is_some_and(|mutation| get_separable_value!(&mutation.kind).is_some())
+            || (mutation_index == 0 && matches!(self, Self::Insert(_)))
+    }
+
     /// The total size of the values of [`Self::iter_separable_rows`].
     pub fn get_separable_bytes(&self, min_value_bytes: usize) -> usize {
         let inserted = if let Self::Insert(insert) = self { Some(&insert.value) } else { None };

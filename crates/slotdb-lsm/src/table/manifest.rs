@@ -24,9 +24,25 @@ impl Manifest {
     /// `bytes` is empty for checkpoint 0.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes.strip_prefix(&MANIFEST_PREFIX) {
-            Some(body) => decode_value(body),
+            Some(body) => match decode_value::<Self>(body)? {
+                manifest if manifest.runs.iter().any(Vec::is_empty) => {
+                    Err(DecodeError::Malformed("a run has no table".to_owned()))
+                }
+                manifest => Ok(manifest),
+            },
             None if bytes.is_empty() => Ok(Self::default()),
             None => Ok(Self { runs: format1::decode_runs(bytes)? }),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn run_without_a_table_is_malformed() {
+        let result = Manifest::decode(&Manifest { runs: vec![Vec::new()] }.encode());
+        assert_eq!(result, Err(DecodeError::Malformed("a run has no table".to_owned())));
     }
 }

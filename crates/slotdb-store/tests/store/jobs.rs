@@ -10,7 +10,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, pending};
 use parking_lot::Mutex;
 use slotdb_checkpoint::{
-    ARCHIVE_DIRECTORY, Checkpointer, JobConfig, JobCounters, JobNetwork, JobWorker, TABLE_DIRECTORY,
+    ARCHIVE_DIRECTORY, ArchiveStore, Checkpointer, JobConfig, JobCounters, JobNetwork, JobWorker, StorageError,
+    TABLE_DIRECTORY,
 };
 use slotdb_format::model::Operation;
 use slotdb_format::time::Instant;
@@ -126,6 +127,30 @@ impl TestCluster {
         self.database.publish_and_collect().await;
         self.database.assert_recoverable().await;
     }
+}
+
+struct PanickingStore;
+
+impl ArchiveStore for PanickingStore {
+    fn read_range(&self, _: String, _: std::ops::Range<u64>) -> BoxFuture<'static, Result<Bytes, StorageError>> {
+        panic!("a planted panic")
+    }
+
+    fn write_object(&self, _: String, _: Vec<Bytes>) -> BoxFuture<'static, Result<(), StorageError>> {
+        panic!("a planted panic")
+    }
+}
+
+#[tokio::test]
+async fn a_job_that_panics_gets_an_error_response() {
+    let mut cluster = TestCluster::create(Behaviour::Fail, 100).await;
+    cluster.run_rounds(1).await;
+    let cache = create_table_cache(cluster.database.client.clone(), &StorageConfig::default());
+    let (engine, segments) =
+        (start_engine(cache, create_config()).unwrap(), Arc::new(slotdb_lsm::segments::NoSegments));
+    let worker = slotdb_store::create_worker(&engine, Arc::new(PanickingStore), ARCHIVE, segments, Arc::default());
+    let request = cluster.network.requests.lock()[0].clone();
+    assert_eq!(worker.handle_request(request).await, JobWorker::encode_refusal(&"the job has panicked"));
 }
 
 #[tokio::test]

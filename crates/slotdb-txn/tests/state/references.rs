@@ -8,7 +8,7 @@ use slotdb_format::limits::{MAX_FRAME_BYTES, MAX_UNFOLDED_BYTES};
 use slotdb_format::log::SealedBatch;
 use slotdb_format::model::*;
 use slotdb_format::segment::{SEGMENT_LIFETIME_MS, SegmentName};
-use slotdb_format::wire::{EncodedSubmission, Refusal, RequestError};
+use slotdb_format::wire::{EncodedSubmission, Refusal, RequestError, SeparatedSubmission, SeparatedValues};
 use slotdb_txn::{IntentStatus, LoadedRecords};
 
 use crate::harness::*;
@@ -286,6 +286,18 @@ fn an_update_of_a_row_that_is_replaced_during_each_load_finishes() {
 fn a_separated_submission_is_no_request_of_a_client() {
     let forwarded = separate_operation(&mut create_database(), 1, write_rows([put_seat(1, "[1]")]));
     assert!(forwarded.decode().is_err() && forwarded.borrow_insert().is_none());
+}
+
+#[test]
+fn a_forwarded_value_that_has_no_mutation_or_no_bytes_does_not_decode() {
+    let operation = write_rows([put_seat(1, "[1]"), mutate_seat(2, MutationKind::Delete)]);
+    let (submission, separated) = separate_operation(&mut create_database(), 1, operation).decode_forwarded().unwrap();
+    let SeparatedValues { mut values, segment, .. } = separated.unwrap();
+    for (mutation_index, byte_count, is_valid) in [(0, 3, true), (1, 3, false), (2, 3, false), (0, 0, false)] {
+        (values[0].mutation_index, values[0].location.byte_count) = (mutation_index, byte_count);
+        let mut encoded = SeparatedSubmission::encode_all([(&submission, None, &values[..])].into_iter());
+        assert_eq!(encoded.next().unwrap().to_encoded(segment).decode_forwarded().is_ok(), is_valid);
+    }
 }
 
 #[cfg(debug_assertions)]
