@@ -227,7 +227,8 @@ async fn the_late_marker_of_a_copy_changes_nothing_for_a_new_database() {
         let store: Store = Arc::new(InMemory::new());
         let restore = async |client: &ObjectClient| restore_database(&source.client, client, None, &drop).await;
         let copy = InterruptedRun::start(&store, 0, interruption, restore).await.unwrap();
-        store.put(&"database".into(), "id".into()).await.unwrap();
+        let database_object = encode_object(ObjectKind::Database, &slotdb_format::ids::DatabaseId(1));
+        store.put(&"database".into(), database_object.into()).await.unwrap();
         let mut database = TestDatabase::create_in(store.clone()).await;
         database.write_batches(2).await;
         assert!(copy.resume_run().await.is_none_or(|result| result.is_err()));
