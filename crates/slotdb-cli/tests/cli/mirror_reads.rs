@@ -140,3 +140,28 @@ fn named_token_reads_and_watches_a_mirror_within_its_rights() {
     run_as_admin(&["put", "seats", "1", "\"free\""]);
     wait_until("the mirror serves the token", || get_seat(&mirror).stdout.contains("free"));
 }
+
+#[test]
+fn watch_from_a_position_that_the_mirror_lacks_waits_for_it() {
+    let store = Store::start();
+    let [primary, mirror] = start_nodes(&store);
+    scan_values(&mirror, &["seats", "--stale"]);
+    let fault = Fault::new(FaultKind::Refuse).with_bucket("west").with_key_substring("/log/");
+    store.emulator.add_fault(fault.with_operation(slotdb_emulator::Operation::Put)).unwrap();
+    let after = slotdb::Position(put_row(&primary, &["seats", "1", "10"]).as_u64().unwrap());
+    let position = put_row(&primary, &["seats", "2", "20"]);
+    store.runtime.block_on(async {
+        let database = slotdb::Database::connect([mirror.addresses.clone()]).await.unwrap();
+        let open_watch = |timeout_s| {
+            database.with_timeout(std::time::Duration::from_secs(timeout_s)).watch(
+                "seats",
+                slotdb::KeyRange::all(),
+                after,
+            )
+        };
+        let result = open_watch(2).next_change_set().await;
+        assert!(matches!(result, Err(slotdb::Error::Refused(_))), "{result:?}");
+        store.emulator.clear_faults();
+        assert_eq!(open_watch(60).next_change_set().await.unwrap().position.0, position);
+    });
+}

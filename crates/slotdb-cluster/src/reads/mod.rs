@@ -408,6 +408,8 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, replica: &Rep
         return match replica.iter_batches_after(after) {
             _ if position < request.min_position => Plan::Wait(BEHIND),
             _ if read.needs_barrier && is_watch_ahead(&request.query, after, state) => Plan::Wait(BEHIND),
+            // A mirror's log ends before that of the database.
+            _ if position < after && replica.get_cursor().get_role().mode != EpochMode::Async => Plan::Wait(BEHIND),
             _ if position < after => Plan::Reject(InvalidInput(format!(
                 "position {after} is past the end of the log, position {position}; it may be from another database"
             ))),
