@@ -204,6 +204,17 @@ tests:
             exp_annotations: {summary: "a gets no checkpoint, and will refuse writes."}
   - interval: 1m
     input_series:
+      - {series: 'slotdb_memory_state_bytes{instance="a",job="slotdb"}', values: 1000000+0x30}
+      - {series: 'slotdb_segment_unflushed_bytes{instance="a",job="slotdb"}', values: 2147483648+0x30}
+      - {series: 'slotdb_checkpoint_position{instance="a",job="slotdb"}', values: 7+0x30}
+    alert_rule_test:
+      - alertname: SlotdbCheckpointsStalled
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: a, job: slotdb, severity: critical}
+            exp_annotations: {summary: "a gets no checkpoint, and will refuse writes."}
+  - interval: 1m
+    input_series:
       - {series: 'slotdb_conflicts_total{instance="a",job="slotdb"}', values: 4+0x30}
     alert_rule_test: [{alertname: SlotdbDirectInsertConflicts, eval_time: 20m, exp_alerts: []}]
   - interval: 1m

@@ -80,7 +80,7 @@ groups:
         annotations:
           summary: "One key rejects over 10% of the writes of {{ $labels.instance }}. slotdb status names it."
       - alert: SlotdbCheckpointsStalled
-        expr: slotdb_memory_state_bytes > 536870912 and changes(slotdb_checkpoint_position[5m]) == 0
+        expr: (slotdb_memory_state_bytes > 536870912 or slotdb_segment_unflushed_bytes > 536870912) and changes(slotdb_checkpoint_position[5m]) == 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -290,3 +290,31 @@ fn http_request_id_is_returned_and_logged_as_text_without_the_key() {
     assert!(created_ids.iter().all(|id| find_event(id)["error"] == "unknown_path"), "{log}");
     assert!(find_event(&failed_id)["level"] == "WARN" && find_event(&failed_id)["error"].is_string(), "{log}");
 }
+
+#[test]
+fn status_names_a_slow_store_although_one_request_ends_in_its_interval_at_most() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "600000");
+    crate::store::run_client(&node, &["create-table", "seats"]);
+    let database = store.runtime.block_on(Database::connect([node.addresses.clone()])).unwrap();
+    store.emulator.add_fault(Fault::new(FaultKind::Delay { delay_ms: 1500 }).with_operation(Operation::Put)).unwrap();
+    let write_seat = move || database.transaction().put("seats", 1, json!(1)).commit();
+    assert_eq!(store.runtime.block_on(write_seat()).unwrap().outcome, slotdb::Outcome::Committed);
+    let writer = store.runtime.spawn(async move {
+        loop {
+            _ = write_seat().await;
+        }
+    });
+    let _workload = Workload(writer.abort_handle());
+    // The store's latency is ignored on a node that lacks CPU time.
+    let is_named = |status: &Value| {
+        status["diagnosis"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|finding| finding["cause"] == "store" || finding["cause"] == "starved_node")
+    };
+    let statuses =
+        Vec::from_iter((0..5).map(|_| crate::store::run_client(&node, &["status", "--sample-ms", "300"]).remove(0)));
+    assert!(statuses.iter().all(is_named), "{statuses:#?}");
+}

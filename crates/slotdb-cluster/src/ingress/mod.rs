@@ -36,6 +36,7 @@ use slotdb_txn::{IntentStatus, LoadedRecords, Snapshot};
 
 use self::credits::{AccountedUsage, Credits};
 use self::direct_writer::DirectWriter;
+use self::inline_budget::SeparableValues;
 use self::pending::{ForwardQueue, Lookup, Pending, Stage, ValuePlacement};
 use self::pending_table::PendingTable;
 use self::segment_writer::SegmentWriter;
@@ -176,7 +177,16 @@ impl Ingress {
                     && self.pending.len() < MAX_LISTED_IDS
             };
             let node_limit = usage.find_exceeded_limit(charge, state_bytes).filter(|limit| !is_exempt(limit));
-            if let Some(limit) = node_limit.or_else(|| account.find_exceeded_limit(&submission, charge)) {
+            let mut limit = node_limit.or_else(|| account.find_exceeded_limit(&submission, charge));
+            let (segments, mut is_inline) = (&mut self.forward_queue.segments, separable_bytes == 0);
+            if let Some(stalled_limit) = segments.find_stalled_limit(now, is_urgent)
+                && limit.is_none()
+                && !is_inline
+            {
+                is_inline = !segments.needs_segment(now, SeparableValues { byte_count: separable_bytes, is_urgent });
+                limit = Some(stalled_limit).filter(|_| !is_inline);
+            }
+            if let Some(limit) = limit {
                 effects.counters.refusal_count += 1;
                 self.counters.record_refusal(limit);
                 let error = account.create_refusal(limit).into();
@@ -189,7 +199,7 @@ impl Ingress {
             }
             let mut pending = Pending::new(now, connection_id, submission, route, accounted);
             (pending.is_never_stored, pending.is_urgent) = (is_never_stored, is_urgent);
-            if separable_bytes > 0 {
+            if !is_inline {
                 pending.values = ValuePlacement::Undecided { separable_bytes };
             }
             if accounted.has_credit() && matches!(pending.stage, Stage::LogOnly) {

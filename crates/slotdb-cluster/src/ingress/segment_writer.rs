@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{IntentId, NodeId};
@@ -14,6 +15,7 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::segment::{SEGMENT_LIFETIME_MS, SegmentName};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::time::{Instant, Timestamp};
+use slotdb_format::wire::WriteLimit;
 use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
 use slotdb_log::{Backoff, get_transfer_time};
 use slotdb_txn::{BuiltSegment, Catalog, SeparatedSubmission, build_segment};
@@ -76,6 +78,11 @@ pub(crate) struct SegmentWriter {
     /// The urgent writes, and the others.
     queues: [SubmissionQueue; 2],
     max_state_bytes: usize,
+    /// For each of `queues`, since when the values without a checkpoint have kept it from starting a segment.
+    blocked_since: [Option<Instant>; 2],
+    /// A checkpoint is due after this time.
+    layer_age: Duration,
+    max_unflushed_bytes: [usize; 2],
     /// What waits for a checkpoint, as a share of the size at which writes start to wait or are refused.
     pub backlog_share: f64,
     groups: BTreeMap<u64, Group>,
@@ -103,6 +110,9 @@ impl SegmentWriter {
             budget: InlineBudget::default(),
             queues: Default::default(),
             max_state_bytes: config.tuning.max_memory_state_bytes,
+            blocked_since: [None; 2],
+            layer_age: config.tuning.layer_age,
+            max_unflushed_bytes: [0; 2],
             backlog_share: 0.0,
             groups: BTreeMap::new(),
             last_number: 0,
@@ -124,6 +134,14 @@ impl SegmentWriter {
         self.is_enabled && self.policy.is_some_and(|policy| !self.budget.admit_values(now, values, &policy))
     }
 
+    /// The limit that has kept segments of this urgency from starting for longer than a checkpoint should take. A further
+    /// write that needs one is refused, since it would only end with an unknown outcome.
+    pub fn find_stalled_limit(&self, now: Instant, is_urgent: bool) -> Option<WriteLimit> {
+        let index = usize::from(!is_urgent);
+        let is_stalled = self.blocked_since[index].is_some_and(|since| now - since > self.layer_age);
+        is_stalled.then_some(WriteLimit::StateMemory(self.max_unflushed_bytes[index] as u64))
+    }
+
     pub fn add_submission(&mut self, submission: EncodedSubmission, is_urgent: bool) {
         self.queues[usize::from(!is_urgent)].push(submission);
     }
@@ -136,7 +154,12 @@ impl SegmentWriter {
         self.log_time = replica.log_time.max(replica.get_cursor().head.time);
         self.is_mirror_awaited = replica.is_mirror_awaited();
         self.budget.update_share(now, node_count);
-        let unflushed_share = replica.get_unflushed_bytes() as f64 / self.get_max_unflushed_bytes(node_count) as f64;
+        let (unflushed_bytes, max_bytes) = (replica.get_unflushed_bytes(), self.get_max_unflushed_bytes(node_count));
+        self.max_unflushed_bytes = [max_bytes, max_bytes / 4 * 3];
+        for (since, max_bytes) in self.blocked_since.iter_mut().zip(self.max_unflushed_bytes) {
+            *since = since.or(Some(now)).filter(|_| unflushed_bytes > max_bytes);
+        }
+        let unflushed_share = unflushed_bytes as f64 / max_bytes as f64;
         let memory_share = replica.state.get_memory_bytes() as f64 / self.max_state_bytes as f64;
         self.backlog_share = unflushed_share.max(memory_share) * 4.0 / 3.0;
     }

@@ -209,3 +209,33 @@ async fn lost_segment_is_named_by_a_read_and_leaves_a_rejection_without_its_row(
     let error = database.get(TABLE, 7).await.unwrap_err().to_string();
     assert!(error.contains("object segments/"), "{error}");
 }
+
+#[tokio::test]
+async fn write_that_needs_a_segment_is_refused_while_checkpoints_stall() {
+    let emulator = start_emulator();
+    let mut options = NodeOptions::new(open_bucket(&emulator, "db"));
+    let policy = SegmentPolicy { inline_bytes_per_second: 0, ..Default::default() };
+    (options.tuning.segment_policy, options.tuning.max_memory_state_bytes) = (Some(policy), 5_000_000);
+    options.tuning.layer_age = Duration::from_millis(200);
+    let node = start_node(options).await.unwrap();
+    let database = connect_client(std::slice::from_ref(&node)).await;
+    let fault = slotdb_emulator::Fault::new(slotdb_emulator::FaultKind::Refuse).with_key_substring("/tables/");
+    emulator.add_fault(fault).unwrap();
+    let put_row = async |database: &Database, key: i64, byte_count: usize| {
+        let value = Value::from(Vec::from_iter((0..byte_count).map(|_| rand::random::<u8>())));
+        let verdict = database.transaction().put(TABLE, key, value).commit().await;
+        verdict.map(|verdict| assert_eq!(verdict.outcome, Outcome::Committed))
+    };
+    for key in 0..6 {
+        put_row(&database, key, 900_000).await.unwrap();
+    }
+    let brief = database.with_timeout(Duration::from_secs(1));
+    wait_until("a write is refused", async || {
+        matches!(put_row(&brief, 6, 900_000).await, Err(slotdb::Error::Refused(_)))
+            && node.get_flow_status().state_memory_refusal_count > 0
+    })
+    .await;
+    put_row(&database, 7, 10).await.unwrap();
+    emulator.clear_faults();
+    wait_until("writes continue", async || put_row(&brief, 8, 900_000).await.is_ok()).await;
+}

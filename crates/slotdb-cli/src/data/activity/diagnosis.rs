@@ -3,7 +3,7 @@
 use serde::Serialize;
 use slotdb_format::wire::MAX_CREDIT_LIMIT;
 
-use super::report::{ActivityReport, ClientReport, NodeActivity};
+use super::report::{ActivityReport, ClientReport, NodeActivity, StoreReport};
 use crate::data::output::format_key;
 
 /// Twice the usual median of a regional PUT.
@@ -19,6 +19,8 @@ const QUEUED_MS: f64 = 20.0;
 const AFFECTED_SHARE: f64 = 0.1;
 /// Fewer events than this are no pattern.
 const MIN_EVENT_COUNT: f64 = 3.0;
+/// A node's share of the values without a checkpoint at which writes wait.
+const UNFLUSHED_MIB_PER_NODE: u64 = 512;
 /// 16 times the highest cost of the base class.
 const COSTLY_REQUEST_BYTES: f64 = 65_536.0;
 const COSTLY_CLIENT_BYTES_PER_SECOND: f64 = 1e6;
@@ -63,17 +65,31 @@ pub fn diagnose_activity(report: &ActivityReport) -> Vec<Finding> {
     findings.filter_map(|(cause, message)| Some(Finding { cause, message: message? })).collect()
 }
 
+/// No request waits for a DELETE, and a LIST is slower than the others on any store.
+fn iter_awaited_operations(node: &NodeActivity) -> impl Iterator<Item = (&String, &StoreReport)> {
+    node.store.iter().filter(|(operation, _)| !matches!(operation.as_str(), "delete" | "list"))
+}
+
+fn is_slow(store: &StoreReport) -> bool {
+    store.latency.p50_bound_ms.is_none_or(|bound_ms| bound_ms > SLOW_STORE_MS)
+}
+
+/// Whether the sample has a slow request, but too few of its kind to show that the store is slow or that it is not.
+pub(super) fn is_store_undecided(node: &NodeActivity) -> bool {
+    let is_rare = |store: &StoreReport| (store.latency.count as f64) < MIN_EVENT_COUNT;
+    let has_slow_request = iter_awaited_operations(node).any(|(_, store)| is_rare(store) && is_slow(store))
+        || (node.oldest_store_request_ms > SLOW_STORE_MS && node.store.get("put").is_none_or(is_rare));
+    has_slow_request && describe_store(node).is_none()
+}
+
 fn describe_store(node: &NodeActivity) -> Option<String> {
-    // No request waits for a DELETE, and a LIST is slower than the others on any store.
-    let mut operations = node.store.iter().filter(|(operation, _)| !matches!(operation.as_str(), "delete" | "list"));
-    let symptom = operations.find_map(|(operation, store)| {
+    let symptom = iter_awaited_operations(node).find_map(|(operation, store)| {
         let (count, failure_count, name) = (store.latency.count, store.failure_count, operation.to_uppercase());
         if failure_count as f64 >= MIN_EVENT_COUNT.max(FAILURE_SHARE * count as f64) {
             return Some(format!("{failure_count} of {count} {name} requests failed"));
         }
-        let is_slow = store.latency.p50_bound_ms.is_none_or(|bound_ms| bound_ms > SLOW_STORE_MS);
         let mean_ms = store.latency.mean_ms;
-        (is_slow && count as f64 >= MIN_EVENT_COUNT).then(|| format!("a {name} takes {mean_ms:.0} ms"))
+        (is_slow(store) && count as f64 >= MIN_EVENT_COUNT).then(|| format!("a {name} takes {mean_ms:.0} ms"))
     });
     let age_ms = node.oldest_store_request_ms;
     let symptom = symptom.or((age_ms >= STALLED_STORE_MS).then(|| format!("a request has waited {age_ms:.0} ms")))?;
@@ -135,7 +151,17 @@ fn describe_hot_key(report: &ActivityReport) -> Option<String> {
 }
 
 fn describe_overload(report: &ActivityReport, nodes: &[&NodeActivity]) -> Option<String> {
-    let causes = ["overloaded", "pending_count", "pending_bytes", "state_memory", "connection_limit"];
+    // As in the nodes' default limit. Requests to the store for tables are in no statistic, so this is their only sign.
+    let unflushed_mib = report.nodes.iter().map(|node| node.unflushed_bytes >> 20).max()?;
+    let is_refusing = report.refusals_per_second.contains_key("state_memory");
+    if is_refusing || unflushed_mib >= UNFLUSHED_MIB_PER_NODE * report.nodes.len().max(4) as u64 {
+        return Some(
+            "The cluster is at its capacity: writes wait for checkpoints, or are refused for lack of them. If the nodes' logs \
+             have no error of a checkpoint, reduce the load, or add nodes."
+                .to_owned(),
+        );
+    }
+    let causes = ["overloaded", "pending_count", "pending_bytes", "connection_limit"];
     let refusal_rate: f64 = causes.iter().filter_map(|cause| report.refusals_per_second.get(*cause)).sum();
     let queue_ms = report.write_stages.as_ref().map_or(0.0, |stages| stages.queue_ms + stages.slot_wait_ms);
     let symptom = nodes.iter().find_map(|node| {
@@ -165,5 +191,16 @@ mod tests {
         assert!(message.contains("b is cold") && message.contains(" 80 reads/s"), "{message}");
         assert_eq!(describe_cold_cache(&nodes, 900.0), Some(message));
         assert_eq!(describe_cold_cache(&nodes, 1100.0), None);
+    }
+
+    #[test]
+    fn writes_that_wait_for_checkpoints_are_named_before_any_is_refused() {
+        let list_causes = |unflushed_bytes| {
+            let node =
+                NodeActivity { unflushed_bytes, credit_limit_bytes: MAX_CREDIT_LIMIT as u64, ..Default::default() };
+            let findings = diagnose_activity(&ActivityReport { nodes: vec![node], ..Default::default() });
+            Vec::from_iter(findings.into_iter().map(|finding| finding.cause))
+        };
+        assert_eq!((list_causes(1 << 30), list_causes(2 << 30)), (vec![], vec![Cause::Overload]));
     }
 }

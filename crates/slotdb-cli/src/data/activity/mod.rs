@@ -10,5 +10,13 @@ mod text;
 
 pub use diagnosis::{Finding, diagnose_activity};
 pub use report::ActivityReport;
-pub use sampling::sample_statistics;
 pub use text::{format_activity, format_diagnosis};
+
+/// Samples a node for longer than `interval` if its store seems slow, but too few requests have ended to tell.
+pub async fn sample_statistics(
+    nodes: &[(&str, &slotdb::Database)],
+    interval: std::time::Duration,
+) -> Vec<sampling::StatisticsSamples> {
+    sampling::read_samples(nodes, interval, |samples| diagnosis::is_store_undecided(&report::summarize_node(samples)))
+        .await
+}

@@ -67,6 +67,8 @@ pub struct NodeActivity {
     pub cache_misses_per_second: f64,
     pub cache_miss_mean_ms: f64,
     pub oldest_store_request_ms: f64,
+    /// The values in the segments of all nodes that wait for a checkpoint.
+    pub unflushed_bytes: u64,
     /// Except for `running_count`, totals since the node started.
     pub jobs: JobStatistics,
     pub watch_count: u64,
@@ -231,7 +233,7 @@ fn summarize_stages(samples: &[StatisticsSamples], mean_latency_ms: f64) -> Opti
     (entry_count > 0).then_some(StageReport { queue_ms, load_ms, slot_wait_ms, commit_ms })
 }
 
-fn summarize_node(sample: &StatisticsSamples) -> NodeActivity {
+pub(super) fn summarize_node(sample: &StatisticsSamples) -> NodeActivity {
     let get_share = |get_duration: fn(&NodeStatistics) -> Duration| {
         (sample.get_increase_ms(get_duration) / sample.get_elapsed_ms()).min(1.0)
     };
@@ -255,6 +257,7 @@ fn summarize_node(sample: &StatisticsSamples) -> NodeActivity {
         late_watch_count: sample.last.watches.late_count,
         watch_lag_ms: sample.last.watches.lag.as_secs_f64() * 1e3,
         oldest_store_request_ms: sample.last.oldest_store_request_age.as_secs_f64() * 1e3,
+        unflushed_bytes: sample.last.segments.unflushed_bytes,
         jobs: sample.last.jobs,
         store: store.collect(),
     }
