@@ -386,3 +386,18 @@ fn period_without_a_reading_survives_failovers_at_version_4_on_other_seeds() {
     };
     crate::seed_runner::check_seeds(1..13, run_seed, |()| true);
 }
+
+#[test]
+fn period_without_a_reading_survives_a_failover_over_the_links_of_each_release() {
+    check_late_follower(|simulation| {
+        fail_requests(simulation, &CHECKPOINT_KINDS);
+        replace_leader_without_time_lags(simulation);
+    });
+    check_late_follower(|simulation| {
+        // A change of release needs a restart.
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::SetRelease(ClusterVersion::LATEST)));
+        kill_all_nodes(simulation, SECOND);
+        fail_requests(simulation, &CHECKPOINT_KINDS);
+        replace_leader_without_time_lags(simulation);
+    });
+}
