@@ -73,6 +73,13 @@ fn successor_continues_the_copy() {
 }
 
 #[test]
+fn successor_waits_for_the_copy_of_earlier_batches() {
+    let bounds = create_bounds(&[&[Write], &[Follow(Own), TakeOver]], &[&[EndLog]]);
+    assert_found(&bounds, SuccessorReleasesEarlierBatches, Durability);
+    assert_safe(&bounds, &[&[Succession { region: 0 }, Promotion { fork_count: 0 }], &[Promotion { fork_count: 1 }]]);
+}
+
+#[test]
 fn old_leader_cannot_take_the_promoted_log_back() {
     let bounds = create_bounds(&[&[Write, StartCopy]], &[&[EndLog, ContinueLog, Write]]);
     assert_found(&bounds, CheckFirstPredecessor, Property::Promotion);
@@ -176,7 +183,7 @@ fn successor_races_with_a_promoter() {
 #[ignore = "part of the long mode"]
 fn two_promoters_race_with_the_copy() {
     let execution = [VoidClaim { region: 1 }, Promotion { fork_count: 1 }, Reveal { view: 1, position: 2 }];
-    assert_safe(&create_bounds(&[&[Write]], &[PROMOTER, &[EndLog, ContinueLog]]), &[&execution]);
+    assert_safe(&create_bounds(&[&[Write]], &[PROMOTER, &[EndLog, ContinueLog, Write]]), &[&execution]);
 }
 
 #[test]

@@ -130,6 +130,8 @@ pub enum MirrorBug {
     /// A node checks the role of the epoch that it knew when its candidacy started, and not of the one that it names.
     CheckFirstPredecessor,
     ReleaseBeforeCopy,
+    /// A new leader answers with the batches of earlier epochs, whatever the mirror has.
+    SuccessorReleasesEarlierBatches,
     ProofFromPrimaryOnly,
     ProofFromMirrorOnly,
     CopyBeforeSegment,

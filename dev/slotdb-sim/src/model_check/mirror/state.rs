@@ -206,6 +206,14 @@ impl State {
             self.reveal_released_batches(region, self.get_true_end(region), self.get_true_end(1 - region))?;
         }
         (0..self.nodes.len()).try_for_each(|node_index| {
+            let leader = self
+                .get_leader(node_index)
+                .filter(|_| self.bounds.is_planted(MirrorBug::SuccessorReleasesEarlierBatches));
+            if let Some((epoch_id, view)) = leader.map(|(writer, role)| (writer.get_epoch_id(), role.view)) {
+                let batches = self.get_known_batches(node_index, Log::Own);
+                let earlier_batches = batches[..batches.partition_point(|header| header.epoch_id != epoch_id)].to_vec();
+                self.history.reveal_batches(view, &earlier_batches)?;
+            }
             let [end, other_end] = [Log::Own, Log::Other].map(|log| self.get_known_end(node_index, log));
             self.reveal_released_batches(self.nodes[node_index].region, end, other_end)
         })
