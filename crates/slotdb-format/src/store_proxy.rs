@@ -1,6 +1,7 @@
 //! Requests to the store that one node sends through another, and what a node knows of its routes to the store.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -75,12 +76,14 @@ pub struct ObjectMetadata {
 }
 
 /// What a node's requests have shown of its routes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StoreAccess {
     /// Some class of requests has lastingly worked through a peer and not directly.
     pub is_degraded: bool,
     /// Some peer could forward a request, as far as the node knows.
     pub has_peer_route: bool,
+    /// The address of each peer that its latest request has not reached, and the time since that failure.
+    pub unreachable_peers: Vec<(Arc<str>, Duration)>,
     /// How long no request to the regional bucket has been answered on any route.
     pub silence: Duration,
     /// The longest such time of a class of its reads or listings, and of a class of its reads of tables.

@@ -66,7 +66,11 @@ impl RouteSelector {
         if addresses.clone().eq(self.peers.iter().map(|peer| &*peer.address)) {
             return;
         }
-        self.peers = addresses.map(|address| Peer { address: address.into(), unreachable_at: None }).collect();
+        let create_peer = |address: &str| {
+            let known = self.peers.iter().find(|peer| *peer.address == *address);
+            Peer { address: address.into(), unreachable_at: known.and_then(|peer| peer.unreachable_at) }
+        };
+        self.peers = addresses.map(create_peer).collect();
         // A failover removes peers for a moment, after which their samples still hold.
         let max_count = 2 * self.peers.len().max(2);
         for class in self.classes.values_mut().filter(|class| class.peers.len() > max_count) {
@@ -76,7 +80,9 @@ impl RouteSelector {
     }
 
     pub fn get_access(&self, now: Instant) -> StoreAccess {
+        let get_failure_age = |peer: &Peer| peer.unreachable_at.map(|time| (peer.address.clone(), now - time));
         let mut access = StoreAccess {
+            unreachable_peers: self.peers.iter().filter_map(get_failure_age).collect(),
             has_peer_route: self.peers.iter().any(|peer| peer.unreachable_at.is_none()),
             silence: self.silence.get_duration(now),
             ..StoreAccess::default()

@@ -78,9 +78,10 @@ impl Follower {
         })
     }
 
-    /// Any other leader repeats its requests through its followers, so a stall of its log is the store's. This one has
-    /// release 0.4.0, or cannot connect to them. Each rank waits a takeover timeout longer. A leader that had
-    /// no follower first gets a store timeout to try the route through this node.
+    /// Any other leader repeats its requests through this node, so a takeover would not end a stall of its log. This one
+    /// has release 0.4.0, or cannot connect to this node. Each rank waits a takeover timeout longer. A leader that had
+    /// no follower first gets a store timeout to try the route through this node. A node that is drained, or some of
+    /// whose own requests fail, waits two silence limits, since it may still be the only one that can write the log.
     fn has_leader_lost_store(&self, now: Instant, timeouts: &Timeouts) -> bool {
         let Some(LeaderSession { heartbeat, started_at, .. }) = &self.session else { return false };
         let turn = timeouts.get_takeover_timeout() * self.get_rank().unwrap_or(1);
@@ -88,7 +89,7 @@ impl Follower {
         !heartbeat.has_peer_route
             && (is_blocked || heartbeat.stall >= timeouts.get_commit_timeout() * 2 + turn)
             && now >= (self.store_trusted_at + turn).max(*started_at + timeouts.get_store_timeout())
-            && self.store_loss_link.is_none()
+            && (self.store_loss_link.is_none() || heartbeat.stall >= timeouts.get_silence_limit() * 2 + turn)
     }
 
     /// Contacts every address at which a leader or its successor could be, and reads or writes the lease.

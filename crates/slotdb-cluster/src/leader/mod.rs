@@ -23,6 +23,7 @@ use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::LogCursor;
 use slotdb_format::store::{PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::lease::{IDLE_RENEWAL_INTERVAL, Lease, RENEWAL_INTERVAL};
+use slotdb_format::store_proxy::StoreAccess;
 use slotdb_format::time::{Instant, Now, Timestamp};
 use slotdb_format::write_stage::WriteStage;
 use slotdb_log::{EpochEvent, EpochTag, HedgeDelays, LogError, LogWriter, MAX_LINK_DELAY, WriterEvent, ZonalStatus};
@@ -69,8 +70,8 @@ pub(super) struct Leader {
     barriers: Barriers,
     /// Of its PUTs to the regional bucket.
     put_silence: StoreSilence,
+    pub routes: StoreAccess,
     /// As in [`crate::wire::Heartbeat`].
-    pub has_peer_route: bool,
     pub is_blocked: bool,
     log_time: Timestamp,
     /// The highest value that this node's estimate of log time has had while it was current and the sequencer ran.
@@ -102,7 +103,7 @@ impl Leader {
             fold: FoldTask::new(config.tuning.is_fold_timely()),
             followers: Followers::new(now, config.tuning.min_direct_followers),
             put_silence: StoreSilence::default(),
-            has_peer_route: true,
+            routes: StoreAccess { has_peer_route: true, ..StoreAccess::default() },
             is_blocked: false,
             member_list: MemberList::default(),
             isolation: Isolation::default(),
@@ -216,9 +217,20 @@ impl Leader {
             stall: self.epoch.get_stall(now),
             next_slot: self.epoch.log.get_next_slot(),
             grant: self.get_grant(),
-            has_peer_route: self.has_peer_route,
+            has_peer_route: self.routes.has_peer_route,
             is_blocked: self.is_blocked,
         }
+    }
+
+    /// The follower on `link` is no route if a request has failed to reach it during the current stall of the log.
+    /// It may be the only node that can write, so it must take over.
+    fn get_follower_progress(&self, now: Instant, link: PeerLink) -> WriterProgress {
+        let progress = self.get_progress(now);
+        let is_unreachable = self.routes.unreachable_peers.iter().any(|(address, failure_age)| {
+            *failure_age < progress.stall
+                && self.followers.iter_ranked_addresses(now).any(|follower| follower == (link, &**address))
+        });
+        WriterProgress { has_peer_route: progress.has_peer_route && !is_unreachable, ..progress }
     }
 
     pub fn handle_message(
@@ -235,7 +247,7 @@ impl Leader {
             self.followers.record_message(now, link, effects);
             return self.handle_request(now, Some(link), message);
         };
-        let progress = self.get_progress(now);
+        let progress = self.get_follower_progress(now, link);
         self.followers.record_ping(now, link, (address, interval), position, replica.state.get_position());
         self.followers.stream_batches(replica, progress, effects);
         self.followers.send_heartbeat(now, (link, sent_at), &self.config.address, progress, timeouts, effects);
@@ -437,7 +449,7 @@ impl Leader {
         self.epoch.run_due_work(now, replica, &mut self.scheduler)?;
         self.followers.run_due_work(now, timeouts, replica, effects);
         for ping in self.followers.bypass_failed_relays(now) {
-            let progress = self.get_progress(now);
+            let progress = self.get_follower_progress(now, ping.0);
             self.followers.stream_batches(replica, progress, effects);
             self.followers.send_heartbeat(now, ping, &self.config.address, progress, timeouts, effects);
         }

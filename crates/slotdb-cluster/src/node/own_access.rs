@@ -9,10 +9,8 @@ use slotdb_format::time::Instant;
 
 use super::Role;
 use super::handover::MIN_TENURE;
+use crate::wire::STANDBY_COUNT;
 use crate::{Node, Output};
-
-/// A request is repeated through this many other nodes at most.
-const MAX_STORE_PEERS: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct OwnAccess {
@@ -46,7 +44,8 @@ impl OwnAccess {
 
 impl Node {
     /// The nodes that may forward this one's requests to the store, in order of preference: the standbys, then the
-    /// leader while it is heard. The driver passes them to its router, and that one's result to [`Self::set_store_access`].
+    /// leader while it is heard, then the other followers, since any one may be the last that reaches the store.
+    /// The driver passes them to its router, and that one's result to [`Self::set_store_access`].
     pub fn iter_store_peers(&self) -> impl Iterator<Item = &str> + Clone {
         let (is_leader_heard, is_cut_off) = match &self.role {
             Role::Follower(follower) => (follower.get_leader_address().is_some(), follower.is_cut_off()),
@@ -55,7 +54,8 @@ impl Node {
         let members = if is_cut_off { &[] } else { &self.members.all[..] };
         let followers = members.iter().skip(1).filter(|member| member.address != self.config.address);
         let leader = members.first().filter(|leader| is_leader_heard && leader.address != self.config.address);
-        followers.take(MAX_STORE_PEERS - leader.iter().len()).chain(leader).map(|member| &*member.address)
+        let standbys = followers.clone().take(STANDBY_COUNT as usize);
+        standbys.chain(leader).chain(followers.skip(STANDBY_COUNT as usize)).map(|member| &*member.address)
     }
 
     pub fn set_store_access(&mut self, access: StoreAccess) {
@@ -86,7 +86,7 @@ impl Node {
     }
 
     pub(crate) fn update_store_access(&mut self, now: Instant) {
-        let OwnAccess { routes, resumed_at, .. } = self.own_access;
+        let (routes, resumed_at) = (self.own_access.routes.clone(), self.own_access.resumed_at);
         let is_too_long = |silence: Duration| silence.min(now - resumed_at) >= self.timeouts.get_silence_limit();
         let is_log_stalled = matches!(&self.role, Role::Leader(leader) if is_too_long(leader.get_store_wait(now)));
         let (are_reads_lost, are_tables_lost) = (is_too_long(routes.read_silence), is_too_long(routes.table_silence));
@@ -142,7 +142,7 @@ impl Node {
                 follower.report_store_loss(access.is_unfit() || self.is_drained, &mut self.effects);
                 (follower.store_trusted_at, follower.blocked_until) = (access.trusted_at, access.blocked_until);
             }
-            Role::Leader(leader) => (leader.has_peer_route, leader.is_blocked) = (routes.has_peer_route, is_blocked),
+            Role::Leader(leader) => (leader.routes, leader.is_blocked) = (routes, is_blocked),
             Role::Stopped => {}
         }
     }

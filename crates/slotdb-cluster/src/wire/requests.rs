@@ -21,6 +21,9 @@ use super::STANDBY_PING_INTERVAL;
 
 /// The limit on the encoding of a request or a response.
 pub const MAX_PEER_MESSAGE_BYTES: usize = 128 << 20;
+/// A connection that has delivered nothing for this long after a request fails all its requests. It is shorter than the
+/// timeout of a request to the store, which does not show whether the peer or the store is silent.
+pub const PEER_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a flush waits for a node's copy of a segment. It covers 8 MiB on a slow link.
 const COPY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -67,7 +70,8 @@ pub type PeerResult = Result<PeerResponse, PeerError>;
 
 /// Implemented by the server and by the simulation.
 pub trait PeerClient: Send + Sync {
-    /// Makes one attempt, without a timeout. Dropping the future cancels the handler. Requests are not ordered.
+    /// Makes one attempt, with no timeout but [`PEER_SILENCE_TIMEOUT`]. Dropping the future cancels the handler.
+    /// Requests are not ordered.
     fn send_request(&self, address: &str, request: PeerRequest) -> BoxFuture<'static, PeerResult>;
 
     fn get_members(&self) -> Arc<Members>;

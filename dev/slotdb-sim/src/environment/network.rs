@@ -56,6 +56,8 @@ pub struct Network {
     sockets: Vec<Socket>,
     /// Pairs of sender and receiver.
     blocked_paths: BTreeSet<(Host, Host)>,
+    /// Pairs of dialer and listener whose request connections deliver nothing, although their links work.
+    pub silent_request_paths: BTreeSet<(Host, Host)>,
     path_delays: BTreeMap<(Host, Host), Duration>,
     /// The result that the requests of a node to other nodes get instead of their own. `Ok` is only for store requests.
     pub forced_results: BTreeMap<Host, PeerResult>,
@@ -76,6 +78,18 @@ impl Network {
 
     pub fn get_host(&self, socket_id: SocketId) -> Host {
         self.sockets[socket_id.0].host
+    }
+
+    /// The dialer and the listener of the connection of `socket_id`.
+    fn get_endpoints(&self, socket_id: SocketId) -> (Host, Host) {
+        (self.sockets[socket_id.0 & !1].host, self.sockets[socket_id.0 | 1].host)
+    }
+
+    /// Whether a ping on the request connection of `socket_id` would get no answer.
+    pub fn is_request_connection_silent(&self, socket_id: SocketId) -> bool {
+        let (dialer, listener) = self.get_endpoints(socket_id);
+        self.silent_request_paths.contains(&(dialer, listener))
+            || [(dialer, listener), (listener, dialer)].iter().any(|path| self.blocked_paths.contains(path))
     }
 
     /// Whether the connection of `socket_id` has peer protocol 4.
@@ -100,7 +114,11 @@ impl Network {
         }
         let is_established =
             self.sockets[socket_id.0].is_established || self.sockets[socket_id.get_remote().0].is_established;
+        let is_silenced = self.silent_request_paths.contains(&self.get_endpoints(socket_id));
         let is_ready = |(arrival_time, packet): &mut (Instant, Packet)| {
+            if is_silenced && matches!(packet, Packet::PeerRequest(_) | Packet::PeerResponse(_)) {
+                return false;
+            }
             // A node queues its messages until the handshake ends, which takes both directions.
             *arrival_time <= now && (is_established || !matches!(packet, Packet::Peer(_)))
         };
@@ -135,6 +153,7 @@ impl Network {
 
     pub fn unblock_paths(&mut self) {
         self.blocked_paths.clear();
+        self.silent_request_paths.clear();
         self.forced_results.clear();
     }
 }

@@ -7,7 +7,8 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{AbortHandle, BoxFuture, abortable};
 use parking_lot::Mutex;
-use slotdb_cluster::wire::requests::{Members, PeerClient, PeerError, PeerRequest, PeerResult};
+use slotdb_cluster::wire::requests::{Members, PEER_SILENCE_TIMEOUT, PeerClient, PeerError, PeerRequest, PeerResult};
+use slotdb_format::time::Instant;
 
 use super::tasks::{TaskResult, Tasks};
 use crate::environment::{Environment, Host, Packet, SocketId};
@@ -34,7 +35,8 @@ impl PeerClient for QueueingPeerClient {
 /// The open connections of one process.
 #[derive(Default)]
 pub struct PeerExchanges {
-    outbound: BTreeMap<SocketId, oneshot::Sender<PeerResult>>,
+    /// Each with the latest time at which its connection was not silent.
+    outbound: BTreeMap<SocketId, (oneshot::Sender<PeerResult>, Instant)>,
     inbound: BTreeMap<SocketId, AbortHandle>,
 }
 
@@ -43,9 +45,18 @@ impl PeerExchanges {
         self.outbound.keys().chain(self.inbound.keys()).copied()
     }
 
-    /// Sends the queued requests of `client`, and cancels those whose futures have been dropped.
+    /// Sends the queued requests of `client`, and ends those whose futures have been dropped or whose peer is silent.
     pub fn send_requests(&mut self, node_index: usize, client: &QueueingPeerClient, environment: &mut Environment) {
-        for (socket_id, _) in self.outbound.extract_if(.., |_, sender| sender.is_canceled()) {
+        let now = environment.get_time();
+        for (socket_id, (_, responsive_at)) in &mut self.outbound {
+            if !environment.network.is_request_connection_silent(*socket_id) {
+                *responsive_at = now;
+            }
+        }
+        let has_ended = |_: &SocketId, (sender, responsive_at): &mut (oneshot::Sender<PeerResult>, Instant)| {
+            sender.is_canceled() || now - *responsive_at >= PEER_SILENCE_TIMEOUT
+        };
+        for (socket_id, _) in self.outbound.extract_if(.., has_ended) {
             environment.send_packet(socket_id, Packet::Closed { is_refused: false });
         }
         for (destination, request, sender) in client.requests.lock().drain(..) {
@@ -55,7 +66,7 @@ impl PeerExchanges {
                 Some(result) => environment.send_packet(socket_id.get_remote(), Packet::PeerResponse(Box::new(result))),
                 None => environment.send_packet(socket_id, Packet::PeerRequest(Box::new(request))),
             }
-            self.outbound.insert(socket_id, sender);
+            self.outbound.insert(socket_id, (sender, now));
         }
     }
 
@@ -77,7 +88,7 @@ impl PeerExchanges {
             }
             // The request may have been cancelled.
             Packet::PeerResponse(result) => {
-                _ = self.outbound.remove(&socket_id).map(|sender| sender.send(*result).ok())
+                _ = self.outbound.remove(&socket_id).map(|(sender, _)| sender.send(*result).ok())
             }
             Packet::Closed { .. } if self.outbound.remove(&socket_id).is_some() => {}
             Packet::Closed { .. } if self.inbound.contains_key(&socket_id) => self.inbound.remove(&socket_id)?.abort(),

@@ -65,6 +65,8 @@ pub enum NodeFault {
     ResetConnections,
     /// Until [`Fault::HealNetwork`], the node cannot open connections for requests, although its links work.
     RefuseRequests,
+    /// Until [`Fault::HealNetwork`], its connection for requests to that node delivers nothing, although their link works.
+    SilenceRequestsTo(usize),
     /// Until [`Fault::HealNetwork`], the requests that it sends to the store through other nodes fail there.
     FailForwarding,
     DisconnectStore,
@@ -377,6 +379,9 @@ impl Simulation {
                     .network
                     .forced_results
                     .insert(Host::Node(node_index), Err(PeerError::Unreachable))
+            }
+            NodeFault::SilenceRequestsTo(other) => {
+                context.environment.network.silent_request_paths.insert((host, Host::Node(other)));
             }
             NodeFault::FailForwarding => {
                 let result = ProxyResult::Failed { message: String::new(), is_throttled: false };

@@ -28,6 +28,7 @@ mod partial_access;
 mod planted_bugs;
 #[cfg(debug_assertions)]
 mod planted_progress_bugs;
+mod progress;
 mod references;
 mod request_faults;
 mod retirement;

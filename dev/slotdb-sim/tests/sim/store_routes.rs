@@ -117,7 +117,7 @@ fn degradation_without_a_comparison_is_caught() {
     assert_caught(PlantedBug::DegradeWithoutComparison, |seed| run_shared_fault(seed).0 > 0);
 }
 
-fn create_lasting_fault(node_index: usize, method: &'static str, effect: SubsetEffect) -> SubsetFault {
+pub fn create_lasting_fault(node_index: usize, method: &'static str, effect: SubsetEffect) -> SubsetFault {
     SubsetFault {
         node_indexes: vec![node_index],
         methods: vec![method],

@@ -7,19 +7,24 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use slotdb_cluster::wire::requests::{Members, PeerClient, PeerError, PeerRequest, PeerResult};
-use slotdb_format::codec::decode_shared;
+use slotdb_cluster::wire::requests::{Members, PEER_SILENCE_TIMEOUT, PeerClient, PeerError, PeerRequest, PeerResult};
+use slotdb_format::codec::{decode_shared, encode_value};
 use slotdb_format::collections::HashMap;
-use slotdb_format::limits::HANDSHAKE_TIMEOUT;
 use slotdb_format::wire::MIN_PEER_PROTOCOL_VERSION;
 use slotdb_net::{Connection, NetError};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{MissedTickBehavior, interval};
 
 use super::frames::{MessageJoiner, MessageSender, RequestFrame, encode_message};
 use super::{MAX_OUTSTANDING_BYTES, MAX_OUTSTANDING_REQUESTS};
 use crate::connections::dial::open_connection;
 use crate::connections::link_frames::LinkFrame;
 use crate::context::Context;
+
+/// Silence is counted in this many intervals, so that a stall of this node counts as one. A ping follows the first.
+const SILENCE_INTERVAL_COUNT: u32 = 8;
+/// The id of every ping, which is an empty [`PeerRequest::Echo`]. No request has it.
+const PING_ID: u64 = u64::MAX;
 
 type ResponseSender = oneshot::Sender<Result<Bytes, PeerError>>;
 
@@ -119,7 +124,7 @@ impl Channel {
 
 async fn dial_and_send(context: Arc<Context>, address: String, mut commands: mpsc::UnboundedReceiver<Command>) {
     let exchange = async {
-        let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, open_connection(&context, &address, None));
+        let handshake = tokio::time::timeout(PEER_SILENCE_TIMEOUT, open_connection(&context, &address, None));
         let mut connection = handshake.await.map_err(std::io::Error::from)??;
         if connection.protocol_version > MIN_PEER_PROTOCOL_VERSION {
             connection.writer.queue_message(&LinkFrame::OpenRequests)?;
@@ -145,19 +150,35 @@ async fn dial_and_send(context: Arc<Context>, address: String, mut commands: mps
     }
 }
 
-/// Returns `Ok` once the channel and all its requests have been dropped.
+/// Returns `Ok` once the channel and all its requests have been dropped. Fails if no frame arrives within
+/// [`PEER_SILENCE_TIMEOUT`] of a request, even a cancelled one. A peer whose handlers are only slow answers a ping.
 pub(super) async fn send_requests(
     Connection { mut reader, writer, .. }: Connection,
     mut commands: mpsc::UnboundedReceiver<Command>,
 ) -> Result<(), NetError> {
     let (mut output, mut joiner) = (MessageSender::new(writer), MessageJoiner::default());
     let mut outstanding: HashMap<u64, (ResponseSender, [OwnedSemaphorePermit; 2])> = HashMap::default();
+    let mut ticks = interval(PEER_SILENCE_TIMEOUT / SILENCE_INTERVAL_COUNT);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    // The ticks since the latest frame. `None` if no request was outstanding then, and none has been sent since.
+    let mut silent_tick_count = None;
     while !output.is_overflowing() {
         tokio::select! {
+            _ = ticks.tick(), if silent_tick_count.is_some() => {
+                silent_tick_count = silent_tick_count.map(|count| count + 1);
+                // The first tick may follow the start of the silence at once.
+                if silent_tick_count == Some(2) {
+                    output.add_urgent_message(PING_ID, encode_value(&PeerRequest::Echo(Bytes::new())).into());
+                } else if silent_tick_count > Some(SILENCE_INTERVAL_COUNT) {
+                    let message = format!("the node has sent nothing for {PEER_SILENCE_TIMEOUT:?}");
+                    return Err(std::io::Error::new(std::io::ErrorKind::TimedOut, message).into());
+                }
+            }
             command = commands.recv() => match command {
                 Some(Command::Send { request_id, bytes, sender, permits }) => {
                     outstanding.insert(request_id, (sender, permits));
                     output.add_message(request_id, bytes);
+                    silent_tick_count.get_or_insert(0);
                 }
                 Some(Command::Cancel { request_id }) if outstanding.remove(&request_id).is_some() => {
                     joiner.remove_message(request_id);
@@ -176,6 +197,7 @@ pub(super) async fn send_requests(
                 {
                     _ = sender.send(Ok(response));
                 }
+                silent_tick_count = (!outstanding.is_empty()).then_some(0);
             }
         }
     }

@@ -58,6 +58,12 @@ impl MessageSender {
         self.messages.push_back((request_id, bytes));
     }
 
+    /// The message takes the next turn.
+    pub fn add_urgent_message(&mut self, request_id: u64, bytes: Bytes) {
+        self.add_message(request_id, bytes);
+        self.messages.rotate_right(1);
+    }
+
     /// Discards the rest of the message.
     pub fn remove_message(&mut self, request_id: u64) {
         let index = self.messages.iter().position(|(id, _)| *id == request_id);

@@ -2,9 +2,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use slotdb_cluster::wire::requests::{MAX_PEER_MESSAGE_BYTES, PeerError, PeerRequest, PeerResponse};
+use slotdb_cluster::wire::requests::{MAX_PEER_MESSAGE_BYTES, PEER_SILENCE_TIMEOUT, PeerError, PeerRequest, PeerResponse};
 use slotdb_net::Connection;
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::client::{Channel, send_requests};
@@ -13,7 +14,7 @@ use super::{MAX_OUTSTANDING_REQUESTS, serve_requests};
 
 const HANDLER_PERMITS: u32 = 1 << 20;
 
-/// The server echoes a request, but never answers an empty one. Each running handler holds one of the permits.
+/// The server echoes a request, but never answers a job. Each running handler holds one of the permits.
 fn connect_channel() -> (Channel, Arc<Semaphore>, AbortOnDropHandle<impl Sized>) {
     let ((client_end, server_end), (channel, commands)) = (tokio::io::duplex(4096), Channel::new());
     let permits = Arc::new(Semaphore::new(HANDLER_PERMITS as usize));
@@ -23,7 +24,7 @@ fn connect_channel() -> (Channel, Arc<Semaphore>, AbortOnDropHandle<impl Sized>)
         async move {
             let _permit = permit;
             match request {
-                PeerRequest::Echo(bytes) if !bytes.is_empty() => PeerResponse::Echo(bytes),
+                PeerRequest::Echo(bytes) => PeerResponse::Echo(bytes),
                 _ => std::future::pending().await,
             }
         }
@@ -37,6 +38,34 @@ async fn echo_bytes(channel: &Channel, size_bytes: usize) -> Result<(), PeerErro
     let response = channel.send_request(PeerRequest::Echo(bytes.clone())).await?;
     assert!(response == PeerResponse::Echo(bytes), "the response to {size_bytes} bytes differs");
     Ok(())
+}
+
+async fn send_endless_job(channel: &Channel) -> Result<(), PeerError> {
+    channel.send_request(PeerRequest::Job(Bytes::new())).await.map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_peer_fails_the_requests_although_each_is_cancelled_before_the_timeout() {
+    for request_timeout in [PEER_SILENCE_TIMEOUT * 5 / 4, PEER_SILENCE_TIMEOUT / 20] {
+        let ((client_end, _server_end), (channel, commands)) = (tokio::io::duplex(4096), Channel::new());
+        tokio::spawn(send_requests(Connection::from_stream(client_end), commands));
+        let wait_for_failure = async {
+            loop {
+                if let Ok(result) = timeout(request_timeout, echo_bytes(&channel, 1)).await {
+                    return result;
+                }
+            }
+        };
+        assert_eq!(timeout(PEER_SILENCE_TIMEOUT * 5 / 4, wait_for_failure).await, Ok(Err(PeerError::Unreachable)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn connection_outlasts_a_slow_handler_and_an_idle_period() {
+    let (channel, _, _server) = connect_channel();
+    assert!(timeout(PEER_SILENCE_TIMEOUT * 10, send_endless_job(&channel)).await.is_err());
+    tokio::time::sleep(PEER_SILENCE_TIMEOUT * 10).await;
+    assert_eq!(echo_bytes(&channel, 1).await, Ok(()));
 }
 
 #[tokio::test]
@@ -54,7 +83,7 @@ async fn small_request_overtakes_a_large_one() {
 #[tokio::test]
 async fn requests_past_the_limit_are_refused_until_dropping_them_cancels_their_handlers() {
     let (channel, permits, _server) = connect_channel();
-    let mut requests = Vec::from_iter((0..MAX_OUTSTANDING_REQUESTS).map(|_| echo_bytes(&channel, 0).boxed()));
+    let mut requests = Vec::from_iter((0..MAX_OUTSTANDING_REQUESTS).map(|_| send_endless_job(&channel).boxed()));
     assert!(requests.iter_mut().all(|request| request.now_or_never().is_none()));
     assert_eq!(echo_bytes(&channel, 1).await, Err(PeerError::Overloaded));
     while permits.available_permits() > HANDLER_PERMITS as usize - MAX_OUTSTANDING_REQUESTS {
@@ -68,7 +97,7 @@ async fn requests_past_the_limit_are_refused_until_dropping_them_cancels_their_h
 #[tokio::test]
 async fn closed_connection_fails_its_requests() {
     let (channel, _, server) = connect_channel();
-    let (result, ()) = tokio::join!(echo_bytes(&channel, 0), async { drop(server) });
+    let (result, ()) = tokio::join!(send_endless_job(&channel), async { drop(server) });
     assert_eq!([result, echo_bytes(&channel, 1).await], [Err(PeerError::Unreachable); 2]);
 }
 
