@@ -80,6 +80,8 @@ pub struct ObjectMetadata {
 pub struct StoreAccess {
     /// Some class of requests has lastingly worked through a peer and not directly.
     pub is_degraded: bool,
+    /// Some class has lastingly had answers only through peers. This needs far fewer requests than `is_degraded`.
+    pub is_direct_route_lost: bool,
     /// Some peer could forward a request, as far as the node knows.
     pub has_peer_route: bool,
     /// The address of each peer that its latest request has not reached, and the time since that failure.

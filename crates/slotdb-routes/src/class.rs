@@ -17,6 +17,9 @@ use crate::silence::{FAILURE_RETENTION, Silence};
 
 /// A detour that is confirmed for this long makes the node degraded, until six times as long after the last confirmation.
 const DEGRADATION_DELAY: Duration = Duration::from_secs(5);
+/// The direct route is lost after this many failures without an answer, each followed by the answer of a peer, if they
+/// span `DEGRADATION_DELAY`.
+const MIN_DIRECT_FAILURES: u32 = 3;
 /// The budget holds this many repeats. It gains one each second, and one for this many answers.
 const BUDGET_CAPACITY: f64 = 32.0;
 const ANSWERS_PER_REPEAT: f64 = 10.0;
@@ -28,9 +31,35 @@ struct Detour {
     degraded_until: Instant,
 }
 
+/// The failures of the direct route since its latest answer.
+#[derive(Debug, Default)]
+struct DirectFailures {
+    /// One has occurred since the latest answer of a peer.
+    is_pending: bool,
+    /// How many the answer of a peer has followed, and the times of the first and the latest such answer.
+    count: u32,
+    first_at: Instant,
+    latest_at: Instant,
+}
+
+impl DirectFailures {
+    fn record_sample(&mut self, now: Instant, route: &Route, sample: Sample) {
+        match (route, sample.latency) {
+            (Route::Direct, Some(_)) => *self = Self::default(),
+            (Route::Direct, None) => self.is_pending = true,
+            (Route::Peer(_), Some(_)) if self.is_pending => {
+                let first_at = if self.count == 0 { now } else { self.first_at };
+                *self = Self { is_pending: false, count: self.count.saturating_add(1), first_at, latest_at: now };
+            }
+            (Route::Peer(_), _) => {}
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct ClassState {
     direct: History,
+    direct_failures: DirectFailures,
     pub peers: BTreeMap<Arc<str>, History>,
     /// The lowest median that the direct route has had.
     lowest_typical: Option<Duration>,
@@ -53,6 +82,15 @@ impl ClassState {
 
     pub fn is_degraded(&self, now: Instant) -> bool {
         self.detour.as_ref().is_some_and(|detour| now < detour.degraded_until)
+    }
+
+    /// It ends with a direct answer, or as a degradation does, since the class may not be sent again.
+    /// An idle node sends few requests, so one failure suffices if `direct_answer_at`, of any class, is long ago.
+    pub fn is_direct_route_lost(&self, now: Instant, direct_answer_at: Instant) -> bool {
+        let DirectFailures { count, first_at, latest_at, .. } = self.direct_failures;
+        let is_class_lost = count >= MIN_DIRECT_FAILURES && latest_at - first_at >= DEGRADATION_DELAY;
+        let is_store_lost = count > 0 && latest_at > direct_answer_at && now - direct_answer_at >= DEGRADATION_DELAY;
+        (is_class_lost || is_store_lost) && now - latest_at < DEGRADATION_DELAY * 6
     }
 
     /// The median of the first route.
@@ -95,6 +133,7 @@ impl ClassState {
     }
 
     pub fn record_sample(&mut self, now: Instant, route: &Route, sample: Sample) {
+        self.direct_failures.record_sample(now, route, sample);
         match route {
             Route::Direct => self.direct.record_sample(sample),
             Route::Peer(address) => self.peers.entry(address.clone()).or_default().record_sample(sample),

@@ -58,6 +58,8 @@ pub(crate) struct RouteSelector {
     running: HashMap<u64, bool>,
     /// Of the regional bucket.
     silence: Silence,
+    /// The latest answer of any bucket on the direct route.
+    direct_answer_at: Instant,
     pub counts: RouteCounts,
 }
 
@@ -89,6 +91,7 @@ impl RouteSelector {
         };
         for (class, state) in &self.classes {
             access.is_degraded |= state.is_degraded(now);
+            access.is_direct_route_lost |= state.is_direct_route_lost(now, self.direct_answer_at);
             if class.is_regional() && matches!(class.method, Method::Get | Method::List) {
                 access.read_silence = access.read_silence.max(state.silence.get_observed_duration(now));
                 if class.method == Method::Get && &*class.directory == "tables" {
@@ -157,6 +160,9 @@ impl RouteSelector {
     /// The response has begun to arrive, or the attempt has failed.
     pub fn record_response(&mut self, now: Instant, request: &RequestInfo, route: &Route, outcome: Outcome) {
         if outcome.is_answer() {
+            if *route == Route::Direct {
+                self.direct_answer_at = now;
+            }
             self.get_class(request).silence.record_answer();
             request.class.is_regional().then(|| self.silence.record_answer());
         }

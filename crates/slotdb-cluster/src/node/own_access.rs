@@ -38,7 +38,7 @@ impl OwnAccess {
 
     /// Whether the node should neither lead nor write checkpoints.
     pub fn is_unfit(&self) -> bool {
-        self.is_impaired || self.routes.is_degraded
+        self.is_impaired || self.routes.is_degraded || self.routes.is_direct_route_lost
     }
 }
 

@@ -73,3 +73,20 @@ fn reads_that_span_a_pause_of_the_node_do_not_prevent_repeats() {
     }
     assert!(selector.get_hedge_delay(&request) <= FAILURE_RETENTION + request.get_transfer_time());
 }
+
+#[test]
+fn direct_route_of_an_idle_node_is_lost_from_its_first_failure_until_its_next_answer() {
+    let (mut selector, to_instant) = (create_selector(), |seconds: u64| Instant(seconds * 1_000_000));
+    let fail_directly = |route: &Route| if *route == Route::Direct { Outcome::Failed } else { Outcome::Answered };
+    let reads: [(u64, fn(&Route) -> Outcome, bool); 5] = [
+        (10, |_| Outcome::Answered, false),
+        (20, |_| Outcome::Failed, false),
+        (30, fail_directly, true),
+        (40, |_| Outcome::Answered, false),
+        (41, fail_directly, false),
+    ];
+    for (seconds, get_outcome, is_expected) in reads {
+        run_read(&mut selector, to_instant(seconds), seconds, get_outcome);
+        assert_eq!(selector.get_access(to_instant(seconds + 1)).is_direct_route_lost, is_expected, "at {seconds} s");
+    }
+}
