@@ -91,7 +91,9 @@ fn log_advances_among_lasting_faults_of_links_and_of_all_nodes_but_one() {
         let duration = measure_stall(&mut simulation, healthy_index);
         if duration >= MAX_STALL {
             let roles = simulation.format_roles();
-            println!("seed {seed}: {duration:?} for node {healthy_index} of {roles} with {link_faults:?} and {faults:?}");
+            println!(
+                "seed {seed}: {duration:?} for node {healthy_index} of {roles} with {link_faults:?} and {faults:?}"
+            );
         }
         duration
     };

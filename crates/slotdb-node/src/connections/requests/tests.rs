@@ -2,7 +2,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use slotdb_cluster::wire::requests::{MAX_PEER_MESSAGE_BYTES, PEER_SILENCE_TIMEOUT, PeerError, PeerRequest, PeerResponse};
+use slotdb_cluster::wire::requests::{
+    MAX_PEER_MESSAGE_BYTES, PEER_SILENCE_TIMEOUT, PeerError, PeerRequest, PeerResponse,
+};
 use slotdb_net::Connection;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
