@@ -1,4 +1,4 @@
-//! Keeps the renewal of temporary credentials off the commit path.
+//! Keeps the renewal of temporary credentials off the path of every request.
 //!
 //! `object_store` renews a token four or five minutes before it expires. It blocks every request
 //! meanwhile, and fails them if the renewal fails, although the old token is still valid.

@@ -33,7 +33,7 @@ const PLAIN_HTTP_SETTINGS: [ClientConfigKey; 2] = [ClientConfigKey::AllowHttp, C
 /// As in `object_store`.
 const DEFAULT_REGION: &str = "us-east-1";
 
-/// Neither store retries. Both take their credentials from a third client, which sends no request to the store.
+/// Neither store retries. Both share one cache of the credentials of a third client, which sends no request to the store.
 pub(super) struct Stores {
     pub log_store: Arc<dyn ObjectStore>,
     /// For large transfers.
@@ -146,7 +146,7 @@ fn create_s3_clients(
     let credentials = builder.clone().build()?.credentials().clone();
     let cached_credentials = refresh_in_background(&credentials);
     let connector = connector.with_server(Server::S3(cached_credentials.clone()));
-    builder = builder.with_http_connector(connector.clone());
+    builder = builder.with_credentials(cached_credentials).with_http_connector(connector.clone());
     if class == BucketClass::Zonal {
         builder = configure_zonal_bucket(builder, bucket_name, endpoint, connector, &credentials)?;
     }
@@ -156,7 +156,7 @@ fn create_s3_clients(
         builder = builder.with_checksum_algorithm(Checksum::SHA256);
     }
     let log_builder = builder.clone().with_disable_bulk_delete(true);
-    Ok([log_builder.with_credentials(cached_credentials).build()?, builder.with_credentials(credentials).build()?])
+    Ok([log_builder.build()?, builder.build()?])
 }
 
 /// A directory bucket gets its zonal endpoint, and requests that are signed with a session.
@@ -214,13 +214,9 @@ fn create_google_clients(
     {
         builder = builder.with_credentials(credentials);
     }
-    let credentials = builder.clone().build()?.credentials().clone();
-    let builder = builder.with_http_connector(connector.with_server(Server::Google));
-    let log_builder = builder.clone().with_disable_bulk_delete(true);
-    Ok([
-        log_builder.with_credentials(refresh_in_background(&credentials)).build()?,
-        builder.with_credentials(credentials).build()?,
-    ])
+    let credentials = refresh_in_background(builder.clone().build()?.credentials());
+    let builder = builder.with_credentials(credentials).with_http_connector(connector.with_server(Server::Google));
+    Ok([builder.clone().with_disable_bulk_delete(true).build()?, builder.build()?])
 }
 
 fn create_azure_clients(
@@ -246,12 +242,10 @@ fn create_azure_clients(
             builder = builder.with_bearer_token_authorization("none").with_skip_signature(true);
         }
     }
-    let credentials = builder.clone().build()?.credentials().clone();
-    let builder = builder.with_http_connector(connector.with_server(Server::Azure(credentials.clone())));
-    Ok([
-        builder.clone().with_credentials(refresh_in_background(&credentials)).build()?,
-        builder.with_credentials(credentials).build()?,
-    ])
+    let credentials = refresh_in_background(builder.clone().build()?.credentials());
+    let connector = connector.with_server(Server::Azure(credentials.clone()));
+    let builder = builder.with_credentials(credentials).with_http_connector(connector);
+    Ok([builder.clone().build()?, builder.build()?])
 }
 
 #[derive(PartialEq)]
@@ -281,3 +275,6 @@ pub fn parse_endpoint(endpoint: &str) -> Result<Url, BucketError> {
 fn is_plain_url(url: &Url) -> bool {
     url.username().is_empty() && url.password().is_none() && url.query().is_none() && url.fragment().is_none()
 }
+
+#[cfg(test)]
+mod tests;
