@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use slotdb::host::HostRuntime;
 use slotdb::{ConnectOptions, Database};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 
 use crate::cluster::{Cluster, TIMEOUT, parse_json};
@@ -69,4 +70,30 @@ fn client_fails_over_while_its_host_watches_no_socket() {
         assert!(verdict.unwrap().is_committed());
     }
     assert_eq!(parse_json(&wait_for(&host, database.get("rows", 1)).unwrap().row.unwrap())["count"], 3);
+}
+
+#[test]
+fn idle_client_reconnects_while_its_host_watches_no_socket() {
+    let runtime = Runtime::new().unwrap();
+    let cluster = runtime.block_on(Cluster::start(1));
+    let (listener, node_address) =
+        (runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap(), cluster.nodes[0].get_address());
+    let options = ConnectOptions { timeout: TIMEOUT, ..Default::default() };
+    let database = Database::connect_lazily([listener.local_addr().unwrap().to_string()], options).unwrap();
+    let (close_sender, close_receiver) = tokio::sync::oneshot::channel::<()>();
+    let reconnection = runtime.spawn(async move {
+        let (mut client, _) = listener.accept().await.unwrap();
+        let mut node = TcpStream::connect(node_address).await.unwrap();
+        tokio::select! {
+            _ = tokio::io::copy_bidirectional(&mut client, &mut node) => panic!("the client has closed its connection"),
+            _ = close_receiver => drop(client),
+        }
+        tokio::time::timeout(TIMEOUT, listener.accept()).await.is_ok()
+    });
+    let host = HostRuntime::start().unwrap();
+    wait_for(&host, database.get("rows", 1)).unwrap();
+    // The timers of that request would read the socket too.
+    std::thread::sleep(Duration::from_secs(2));
+    drop(close_sender);
+    assert!(runtime.block_on(reconnection).unwrap(), "the client has not noticed that its connection closed");
 }

@@ -3,7 +3,7 @@
 //! A request wakes no other thread. The thread that starts it writes it to the socket, and the thread that
 //! waits for it reads the response. A background thread runs the same driver for everything else: timers,
 //! handshakes, blocked writes and bursts. It also reads the socket whenever it runs, so a busy host
-//! delays neither pings nor failover. See journal/bindings.md.
+//! delays neither pings nor failover. It also reads what an idle host leaves unread. See journal/bindings.md.
 
 mod poller;
 mod ready_queue;
@@ -49,6 +49,7 @@ impl HostRuntime {
     pub fn start() -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_io().enable_time().build()?;
         let (handle, poller) = (runtime.handle().clone(), Arc::new(Poller::new()?));
+        runtime.spawn(poller.clone().read_unattended_sockets());
         let (stop_sender, stop_receiver) = oneshot::channel();
         std::thread::Builder::new().name("slotdb".to_owned()).spawn(move || runtime.block_on(stop_receiver))?;
         Ok(Self { handle, poller, _stop_sender: stop_sender })

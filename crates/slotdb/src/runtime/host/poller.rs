@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::Wake;
@@ -16,12 +16,15 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Registry, Token};
 use slotdb_format::collections::HashMap;
 
+use super::socket::register_descriptor;
 use super::task::DriverTask;
 use crate::runtime::Mutex;
 
 /// The token of a socket is its descriptor.
 const INTERRUPT_TOKEN: Token = Token(usize::MAX);
 const EVENT_CAPACITY: usize = 64;
+/// The background thread reads the ready sockets at most this often, so that responses do not wake it.
+const BACKGROUND_READ_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Poller {
     /// Locked by the thread that polls.
@@ -75,6 +78,22 @@ impl Poller {
             self.poll_sockets(&mut selector, Duration::ZERO, || ());
             drop(selector);
             self.unpark_next_thread();
+        }
+    }
+
+    /// Runs on the background thread. A host that makes no call polls no socket, and its clients must still receive
+    /// lists of nodes, advice and the end of their connections. It wakes no thread while nothing arrives.
+    pub(super) async fn read_unattended_sockets(self: Arc<Self>) {
+        loop {
+            // A registration that outlasted the wait would wake the thread for every response.
+            let wait_for_event = async {
+                let descriptor = self.registry.as_fd().try_clone_to_owned()?;
+                register_descriptor(descriptor, tokio::io::Interest::READABLE)?.readable().await.map(drop)
+            };
+            // Without a spare descriptor, the sockets are read in every interval.
+            _ = wait_for_event.await;
+            self.read_ready_sockets();
+            tokio::time::sleep(BACKGROUND_READ_INTERVAL).await;
         }
     }
 

@@ -109,7 +109,7 @@ impl Drop for HostSocket {
 }
 
 #[allow(unsafe_code)]
-fn register_descriptor(descriptor: OwnedFd, interest: Interest) -> io::Result<AsyncFd<OwnedFd>> {
+pub(super) fn register_descriptor(descriptor: OwnedFd, interest: Interest) -> io::Result<AsyncFd<OwnedFd>> {
     // SAFETY: an `OwnedFd` keeps one open descriptor until it is dropped.
     Ok(unsafe { AsyncFd::register_with_interest(descriptor, interest) }?)
 }
