@@ -3,15 +3,16 @@
 //! Invariants:
 //! - Without a connection, a learned node is tried only once every given address has failed its handshake or left the list.
 //! - Those attempts run beside the given ones, and their failures are ignored, so they delay and fail nothing.
+//! - A denial at a given address, which may belong to another database by now, counts only once every learned node has failed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use slotdb_format::ids::ConnectionId;
 use slotdb_format::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::link::{CONNECT_TIMEOUT, MAX_CONNECT_TIMEOUT};
-use super::{Client, ClientOutput};
+use super::{Client, ClientOutput, RefusalReason};
 
 #[derive(Default)]
 pub(super) struct Discovery {
@@ -23,6 +24,8 @@ pub(super) struct Discovery {
     /// Since the latest list.
     attempt_count: usize,
     next_attempt_at: Instant,
+    /// Those whose attempt has failed since a learned node became needed, and since a denial last counted.
+    failed_addresses: BTreeSet<String>,
     /// The client reconnects although it is idle, so that its list does not become outdated.
     is_tracking: bool,
 }
@@ -34,6 +37,16 @@ impl Discovery {
 
     pub fn get_addresses(&self) -> &[String] {
         &self.addresses
+    }
+
+    /// Whether `denial` by the given addresses fails the waiting requests. A seal is that of the client's own database.
+    pub fn confirm_denial(&mut self, denial: &RefusalReason) -> bool {
+        let is_confirmed = matches!(denial, RefusalReason::Sealed(_))
+            || self.addresses.iter().all(|address| self.failed_addresses.contains(address));
+        if is_confirmed {
+            self.failed_addresses.clear();
+        }
+        is_confirmed
     }
 
     /// Gives the next attempt of a given address a head start.
@@ -72,8 +85,13 @@ impl Client {
     pub(super) fn advance_discovery(&mut self, now: Instant) {
         let (is_open, is_needed) = (self.link.is_open(), self.needs_learned_node());
         let discovery = &mut self.discovery;
-        for (connection_id, _) in discovery.attempts.extract_if(.., |_, (_, deadline)| is_open || *deadline <= now) {
+        let has_ended = |_: &ConnectionId, (_, deadline): &mut (String, Instant)| is_open || *deadline <= now;
+        for (connection_id, (address, _)) in discovery.attempts.extract_if(.., has_ended) {
+            discovery.failed_addresses.insert(address);
             self.outputs.push_back(ClientOutput::Disconnect(connection_id));
+        }
+        if !is_needed {
+            discovery.failed_addresses.clear();
         }
         discovery.is_tracking &= !is_needed || discovery.attempt_count < discovery.addresses.len();
         if !is_needed || discovery.addresses.is_empty() || now < discovery.next_attempt_at {
@@ -102,9 +120,9 @@ impl Client {
     /// Within a round of the addresses, a failure starts the next attempt at once.
     pub(super) fn handle_learned_closed(&mut self, now: Instant, connection_id: ConnectionId) {
         let discovery = &mut self.discovery;
-        if discovery.attempts.remove(&connection_id).is_some()
-            && !discovery.attempt_count.is_multiple_of(discovery.addresses.len())
-        {
+        let Some((address, _)) = discovery.attempts.remove(&connection_id) else { return };
+        discovery.failed_addresses.insert(address);
+        if !discovery.attempt_count.is_multiple_of(discovery.addresses.len()) {
             discovery.next_attempt_at = now;
         }
     }

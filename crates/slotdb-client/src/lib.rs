@@ -245,7 +245,9 @@ impl Client {
             }
             self.cancel_relocation();
             self.pending.requeue_in_flight();
-            if let Some(denial) = self.link.handle_closed(now, reason) {
+            if let Some(denial) = self.link.handle_closed(now, reason)
+                && self.discovery.confirm_denial(&denial)
+            {
                 self.fail_waiting_requests(&denial);
             }
         } else {

@@ -85,3 +85,43 @@ fn client_of_one_address_leaves_a_silent_node_promptly_only_if_it_has_learned_an
         assert_eq!((scenario.disconnected_ids.len().min(1), scenario.learned_attempts.len()), expected_counts);
     }
 }
+
+#[test]
+fn denial_at_the_given_address_fails_a_write_only_after_every_learned_node_has_failed() {
+    for is_learned_node_serving in [true, false] {
+        let mut scenario = Scenario::with_config(7, 1, ClientLimits::default());
+        scenario.client = scenario.client.with_discovery(true);
+        let (started, _) = scenario.send_transaction();
+        send_list(&mut scenario, &["a:1", "b:1"]);
+        scenario.commit_intent(started, 5);
+        scenario.accepts_connections = false;
+        scenario.reset_connection();
+        let started = scenario.start_request(create_transaction(1));
+        let mut tried_addresses = Vec::new();
+        for _ in 0..200 {
+            let reason = CloseReason::Denied(RefusalReason::WrongDatabase("other".to_owned()));
+            scenario.client.handle_closed(scenario.now, scenario.connection_id, reason);
+            scenario.advance_ms(10);
+            if let Some(result) = scenario.get_result(started) {
+                assert!(matches!(result, Err(ClientError::Refused(RefusalReason::WrongDatabase(_)))), "{result:?}");
+                break;
+            }
+            for (connection_id, address) in std::mem::take(&mut scenario.learned_attempts) {
+                tried_addresses.push(address);
+                if is_learned_node_serving && tried_addresses.len() == 2 {
+                    scenario.connection_id = connection_id;
+                    scenario.client.handle_connected(scenario.now, connection_id);
+                } else {
+                    scenario.client.handle_closed(scenario.now, connection_id, CloseReason::Failed(String::new()));
+                }
+            }
+            if is_learned_node_serving && tried_addresses.len() == 2 {
+                assert_eq!(scenario.take_submissions().len(), 1);
+                scenario.commit_intent(started, 6);
+                break;
+            }
+        }
+        assert!(tried_addresses.len() >= 2, "{tried_addresses:?}");
+        assert_eq!(scenario.get_result(started).map(|result| result.is_ok()), Some(is_learned_node_serving));
+    }
+}
