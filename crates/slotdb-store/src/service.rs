@@ -27,6 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::background::BackgroundRuntime;
 use crate::collection::{Publications, run_collector, run_zonal_collectors};
 use crate::ownership::OwnedPrefix;
+use crate::tables::DiskErasure;
 use crate::{JobService, ObjectClient, StorageConfig, create_table_cache};
 
 /// A node holds its memory layers until it sees their checkpoint, so it polls this often in each
@@ -76,6 +77,7 @@ struct Shared {
     collected: watch::Sender<CollectionProgress>,
     /// See [`erase_purged_copies`].
     erasure_generation: Mutex<Option<u64>>,
+    disk_erasure: DiskErasure,
     /// When the latest read of the newest checkpoint by `read_current_history` started.
     refreshed_at: Mutex<Option<Instant>>,
 }
@@ -116,6 +118,7 @@ impl CheckpointService {
             write_requested: Notify::new(),
             collected: watch::Sender::default(),
             erasure_generation: Mutex::default(),
+            disk_erasure: DiskErasure::default(),
             refreshed_at: Default::default(),
         });
         shared.history.observe_checkpoint(shared.newest.borrow().clone());
@@ -311,9 +314,9 @@ async fn erase_purged_copies(shared: &Shared) {
     if Some(generation) > *shared.erasure_generation.lock() {
         shared.history.clear_caches();
         let store = shared.cache.get_store().clone();
-        match tokio::task::spawn_blocking(move || store.erase_copies(generation)).await {
-            Ok(Ok(())) => *shared.erasure_generation.lock() = Some(generation),
-            result => tracing::warn!(?result, "cannot clear the disk cache for a purge"),
+        match shared.disk_erasure.run_erasure(generation, move || store.erase_copies(generation)).await {
+            Ok(erased_generation) => *shared.erasure_generation.lock() = Some(erased_generation),
+            Err(error) => tracing::warn!(%error, "cannot clear the disk cache for a purge"),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A direct-mapped cache of table pages in one sparse file.
 //!
 //! An entry's checksum is seeded with its table and page index, so a lost, stale, torn, shared or full
-//! file gives misses and never wrong data. There is no index to recover. Every I/O error is a miss.
+//! file gives misses and never wrong data. There is no index to recover. Every I/O error or stall is a miss.
 //!
 //! ```text
 //! entry = XXH3-128 of the page: u128 LE | page length: u32 LE | page
@@ -24,6 +24,7 @@ use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::bucket::{MAX_REQUEST_BYTES, read_available_bytes, select_bytes, start_request};
+use super::disk_threads::DiskThreads;
 use super::reservations::Reservations;
 use crate::ObjectClient;
 
@@ -54,6 +55,9 @@ struct PageFile {
     generation: RwLock<u64>,
     generation_path: PathBuf,
     reservations: Mutex<Reservations>,
+    /// The read that may block.
+    read_file: ReadFunction,
+    threads: DiskThreads,
 }
 
 type ReadFunction = fn(&File, &mut [u8], u64) -> io::Result<()>;
@@ -70,8 +74,17 @@ impl DiskCache {
         let generation_path = directory.join(GENERATION_FILE_NAME);
         let stored = std::fs::read_to_string(&generation_path).ok().and_then(|text| text.parse().ok());
         let generation = RwLock::new(stored.unwrap_or(0));
-        let reservations = Mutex::default();
-        let file = PageFile { file, entry_count, write_permits, generation, generation_path, reservations };
+        let (reservations, threads) = (Mutex::default(), DiskThreads::new(client.clone()));
+        let file = PageFile {
+            file,
+            entry_count,
+            write_permits,
+            generation,
+            generation_path,
+            reservations,
+            read_file: File::read_exact_at,
+            threads,
+        };
         Ok(Self { client, file: Arc::new(file) })
     }
 }
@@ -102,7 +115,7 @@ impl TableStore for DiskCache {
             let bytes = read_available_bytes(&client, name, page_bytes, priority).await?;
             let selected = select_bytes(name, &bytes, within_pages)?;
             if file.reservations.lock().is_available(name, &file.locate_entries(name, pages.clone())) {
-                file.start_write(&client, name, pages.start, vec![bytes], generation);
+                file.start_write(name, pages.start, vec![bytes], generation);
             }
             Ok(selected)
         })
@@ -119,8 +132,8 @@ impl TableStore for DiskCache {
             return ready(bytes).boxed();
         }
         let file = self.file.clone();
-        let read = self.client.spawn_blocking(move || file.read_range(name, &range, File::read_exact_at));
-        read.map(|result| result.ok()?.ok()?).boxed()
+        let read = self.file.threads.run_read(move || file.read_range(name, &range, file.read_file));
+        read.map(|result| result?.ok()?).boxed()
     }
 
     fn has_room_for_copy(&self, name: TableName, range: Range<u64>) -> bool {
@@ -133,7 +146,7 @@ impl TableStore for DiskCache {
         let entries = self.file.locate_entries(name, to_page_indexes(&(0..byte_count as u64)));
         self.file.reservations.lock().reserve_entries(name, entries);
         let generation = self.file.generation.try_read().map(|generation| *generation);
-        self.file.clone().start_write(&self.client, name, 0, chunks, generation);
+        self.file.clone().start_write(name, 0, chunks, generation);
     }
 
     fn release_copy(&self, name: TableName) {
@@ -221,7 +234,6 @@ impl PageFile {
     /// The concatenation of `chunks` starts with page `first_index`.
     fn start_write(
         self: Arc<Self>,
-        client: &ObjectClient,
         name: TableName,
         first_index: u64,
         chunks: Vec<Bytes>,
@@ -229,7 +241,7 @@ impl PageFile {
     ) {
         let byte_count = u32::try_from(chunks.iter().map(Bytes::len).sum::<usize>()).unwrap_or(u32::MAX);
         let Ok(permit) = self.write_permits.clone().try_acquire_many_owned(byte_count) else { return };
-        client.spawn_blocking(move || {
+        self.clone().threads.start_write(move || {
             let (_permit, generation) = (permit, self.generation.read());
             if read_generation != Some(*generation) {
                 return;
@@ -300,4 +312,53 @@ fn read_without_blocking(_file: &File, _buffer: &mut [u8], _offset: u64) -> io::
 
 fn to_page_indexes(range: &Range<u64>) -> Range<u64> {
     range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+    use std::time::Duration;
+
+    use object_store::memory::InMemory;
+    use slotdb_format::ids::CheckpointNumber;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    const NAME: TableName = TableName { generation: CheckpointNumber(1), id: 7 };
+    const RANGE: Range<u64> = 0..MAX_INLINE_READ_BYTES + 1;
+    const TEST_TIMEOUT: Duration = Duration::from_secs(30);
+    /// The disk stalls while the test holds this for writing.
+    static DISK_LOCK: tokio::sync::RwLock<()> = tokio::sync::RwLock::const_new(());
+    static READ_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+    #[tokio::test]
+    async fn stalled_disk_is_bypassed_until_it_answers() {
+        let (client, directory) = (ObjectClient::new(Arc::new(InMemory::new())), tempfile::tempdir().unwrap());
+        let bytes = Bytes::from(vec![7; RANGE.end as usize]);
+        client.put(NAME, vec![bytes.clone()]).await.unwrap();
+        let mut cache = DiskCache::open(client, directory.path(), 1 << 20).unwrap();
+        Arc::get_mut(&mut cache.file).unwrap().read_file = |file, buffer, offset| {
+            READ_COUNT.fetch_add(1, Relaxed);
+            drop(DISK_LOCK.blocking_read());
+            file.read_exact_at(buffer, offset)
+        };
+        let stall = DISK_LOCK.write().await;
+        let read_range = || timeout(TEST_TIMEOUT, cache.get_range(NAME, RANGE, ReadPriority::Interactive));
+        for result in futures::future::join_all((0..200).map(|_| read_range())).await {
+            assert!(result.expect("the read waits for the disk").unwrap() == bytes);
+        }
+        let blocked_count = READ_COUNT.load(Relaxed);
+        assert!(blocked_count < 200, "each read has blocked a thread");
+        assert_eq!(cache.read_copy(NAME, RANGE).now_or_never(), Some(None));
+
+        drop(stall);
+        let wait_for_copy = async {
+            while cache.read_copy(NAME, RANGE).await.is_none() {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(TEST_TIMEOUT, wait_for_copy).await.expect("the disk is not used again");
+    }
 }

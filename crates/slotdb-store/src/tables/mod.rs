@@ -2,6 +2,7 @@
 
 mod bucket;
 mod disk_cache;
+mod disk_threads;
 mod reservations;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,8 @@ use std::sync::Arc;
 pub(crate) use bucket::read_budgeted_range;
 use disk_cache::{DiskCache, UnopenedCache};
 use slotdb_lsm::table::{CacheConfig, TableCache, TableStore};
+
+pub(crate) use disk_threads::DiskErasure;
 
 use crate::{ObjectClient, StorageConfig};
 
