@@ -11,7 +11,8 @@ Found by a tester, a model.
 - Every member is a route. The first three keep their order, and the budget for repeats is unchanged.
 - A request connection sends an empty `Echo`, which 0.5.0 answers, and closes after 2 s of silence. Its handshake has the same limit. The accepting side already had TCP keepalive.
 - `has_peer_route` in a heartbeat is false for a follower that a request has failed to reach during the current stall. That follower takes over by the existing rule, also one of 0.5.0.
-- A follower that is drained, or some of whose requests fail, takes over too, after two silence limits.
+- The same holds for a class of reads that no route has answered for the silence limit. The first version lacked this, and a tester's script of random faults with real processes showed it.
+- A drained follower takes over in its turn, and one some of whose requests fail after two silence limits. A leader that was blocked ranks last for 30 s, so a drained successor does not keep handing back to it. In one simulated run, it handed over twice before it stayed.
 
 **Not built.** A takeover after any long stall: in an outage of every node, the candidates' fences would land at its end and depose a healthy leader. Request connections that the follower dials: they need a new message, and the takeover needs none.
 
@@ -20,4 +21,4 @@ The simulation models the connection's timeout. `silent_peer_fails_the_requests_
 
 **Cost.** In an outage of the store, a node dials every member and not three. A pause of a peer for over 2 s fails its jobs and reads, which are repeated elsewhere.
 
-**Left.** Followers past rank 62 are no routes. If the log advances and another class fails on every node that the leader reaches, an unreachable follower does not take over.
+**Left.** Followers past rank 62 are no routes. If the log advances, and the only node that can read the tables has no link to the leader, it does not take over, so writes that need a stored row fail: `known_issue_only_node_that_can_read_the_tables_does_not_lead_without_a_link_to_the_leader`.

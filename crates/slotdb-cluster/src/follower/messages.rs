@@ -256,8 +256,11 @@ impl Follower {
             deposed_at: None,
         });
         let is_log_writable = heartbeat.stall < timeouts.get_commit_timeout();
-        let started_at = self.session.as_ref().filter(|_| is_same_link).map_or(now, |session| session.started_at);
-        self.session = Some(LeaderSession { link, started_at, heartbeat, is_leader_receiving: true, is_log_writable });
+        let previous = self.session.as_ref().filter(|_| is_same_link);
+        let started_at = previous.map_or(now, |session| session.started_at);
+        let blocked_at = heartbeat.is_blocked.then(|| previous.and_then(|session| session.blocked_at).unwrap_or(now));
+        self.session =
+            Some(LeaderSession { link, started_at, heartbeat, blocked_at, is_leader_receiving: true, is_log_writable });
         (!is_same_link).then(|| {
             effects.send(link, PeerMessage::Introduce { node_id: self.node_id });
             self.relay.take_link_loss();

@@ -65,6 +65,8 @@ pub(super) struct Follower {
     pub store_trusted_at: Instant,
     /// Until this time it replaces no leader whose log advances, since it was blocked itself when it led.
     pub blocked_until: Instant,
+    /// Some of this node's own requests to the store fail.
+    pub is_unfit: bool,
     /// The link of the session in which this node has reported that it lacks the store.
     store_loss_link: Option<PeerLink>,
     relay: Relay,
@@ -95,6 +97,7 @@ impl Follower {
             search: Some(search),
             store_trusted_at: now,
             blocked_until: now,
+            is_unfit: false,
             store_loss_link: None,
             relay: Relay::default(),
             rounds: Rounds::default(),

@@ -10,6 +10,8 @@ pub(super) struct LeaderSession {
     /// The first heartbeat on `link`.
     pub started_at: Instant,
     pub heartbeat: Heartbeat,
+    /// The first of the latest heartbeats that all have [`Heartbeat::is_blocked`] set.
+    pub blocked_at: Option<Instant>,
     /// `false` from the leader's `NotReceiving` until its next `Receiving` or heartbeat.
     pub is_leader_receiving: bool,
     /// The heartbeat reports no stall of the leader's log.

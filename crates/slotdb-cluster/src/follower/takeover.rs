@@ -80,16 +80,16 @@ impl Follower {
 
     /// Any other leader repeats its requests through this node, so a takeover would not end a stall of its log. This one
     /// has release 0.4.0, or cannot connect to this node. Each rank waits a takeover timeout longer. A leader that had
-    /// no follower first gets a store timeout to try the route through this node. A node that is drained, or some of
-    /// whose own requests fail, waits two silence limits, since it may still be the only one that can write the log.
+    /// no follower first gets a store timeout to try the route through this node. A node some of whose own
+    /// requests fail waits two silence limits, since it may still be the only one that can write the log.
     fn has_leader_lost_store(&self, now: Instant, timeouts: &Timeouts) -> bool {
-        let Some(LeaderSession { heartbeat, started_at, .. }) = &self.session else { return false };
+        let Some(LeaderSession { heartbeat, started_at, blocked_at, .. }) = &self.session else { return false };
         let turn = timeouts.get_takeover_timeout() * self.get_rank().unwrap_or(1);
-        let is_blocked = heartbeat.is_blocked && self.get_rank() == Some(0) && now >= self.blocked_until;
+        let is_blocked = blocked_at.is_some_and(|blocked_at| now >= blocked_at.max(self.blocked_until) + turn);
         !heartbeat.has_peer_route
             && (is_blocked || heartbeat.stall >= timeouts.get_commit_timeout() * 2 + turn)
             && now >= (self.store_trusted_at + turn).max(*started_at + timeouts.get_store_timeout())
-            && (self.store_loss_link.is_none() || heartbeat.stall >= timeouts.get_silence_limit() * 2 + turn)
+            && (!self.is_unfit || heartbeat.stall >= timeouts.get_silence_limit() * 2 + turn)
     }
 
     /// Contacts every address at which a leader or its successor could be, and reads or writes the lease.

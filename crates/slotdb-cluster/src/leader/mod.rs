@@ -73,6 +73,8 @@ pub(super) struct Leader {
     pub routes: StoreAccess,
     /// As in [`crate::wire::Heartbeat`].
     pub is_blocked: bool,
+    /// How long a class of its reads has had no answer on any route. Zero below the silence limit.
+    pub blocked_duration: Duration,
     log_time: Timestamp,
     /// The highest value that this node's estimate of log time has had while it was current and the sequencer ran.
     max_estimate: Timestamp,
@@ -105,6 +107,7 @@ impl Leader {
             put_silence: StoreSilence::default(),
             routes: StoreAccess { has_peer_route: true, ..StoreAccess::default() },
             is_blocked: false,
+            blocked_duration: Duration::ZERO,
             member_list: MemberList::default(),
             isolation: Isolation::default(),
             barriers: Barriers::default(),
@@ -222,15 +225,22 @@ impl Leader {
         }
     }
 
-    /// The follower on `link` is no route if a request has failed to reach it during the current stall of the log.
-    /// It may be the only node that can write, so it must take over.
+    /// The follower on `link` is no route if a request has failed to reach it during the current stall of the log or of
+    /// a class of reads. It may be the only node for which those requests work, so it must take over.
     fn get_follower_progress(&self, now: Instant, link: PeerLink) -> WriterProgress {
         let progress = self.get_progress(now);
-        let is_unreachable = self.routes.unreachable_peers.iter().any(|(address, failure_age)| {
-            *failure_age < progress.stall
-                && self.followers.iter_ranked_addresses(now).any(|follower| follower == (link, &**address))
-        });
-        WriterProgress { has_peer_route: progress.has_peer_route && !is_unreachable, ..progress }
+        let is_unreachable_within = |duration: Duration| {
+            self.routes.unreachable_peers.iter().any(|(address, failure_age)| {
+                *failure_age < duration
+                    && self.followers.iter_ranked_addresses(now).any(|follower| follower == (link, &**address))
+            })
+        };
+        WriterProgress {
+            has_peer_route: progress.has_peer_route
+                && !is_unreachable_within(progress.stall.max(self.blocked_duration)),
+            is_blocked: progress.is_blocked || is_unreachable_within(self.blocked_duration),
+            ..progress
+        }
     }
 
     pub fn handle_message(

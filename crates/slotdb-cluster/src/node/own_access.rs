@@ -112,6 +112,8 @@ impl Node {
         (access.is_store_lost, access.are_tables_lost, access.is_impaired) = (is_lost, are_tables_lost, is_impaired);
         // A new candidate has no members yet.
         let is_new = matches!(&self.role, Role::Leader(leader) if now - leader.get_start_time() < self.timeouts.get_store_timeout());
+        let blocked_duration = if are_reads_lost && !is_new { routes.read_silence } else { Duration::ZERO };
+        let has_untried_peer = routes.unreachable_peers.iter().any(|(_, failure_age)| *failure_age < blocked_duration);
         let is_blocked = is_class_lost && !routes.has_peer_route && !is_new;
         if routes.silence >= self.timeouts.get_commit_timeout() {
             access.outage_at = Some(now);
@@ -119,7 +121,7 @@ impl Node {
         // An outage of all requests explains the silence of a class, and any answer shows its end.
         let is_explained =
             access.outage_at.is_some_and(|outage_at| now - outage_at < self.timeouts.get_silence_limit());
-        if is_blocked
+        if (is_blocked || has_untried_peer)
             && !is_explained
             && let Role::Leader(leader) = &self.role
         {
@@ -139,10 +141,15 @@ impl Node {
             && !is_planted(PlantedBug::ApplyPastMemoryLimit);
         match &mut self.role {
             Role::Follower(follower) => {
-                follower.report_store_loss(access.is_unfit() || self.is_drained, &mut self.effects);
+                follower.is_unfit = access.is_unfit();
+                // A drained successor must not hand the leadership back to the node that was blocked.
+                let is_last_choice = follower.is_unfit || self.is_drained || now < access.blocked_until;
+                follower.report_store_loss(is_last_choice, &mut self.effects);
                 (follower.store_trusted_at, follower.blocked_until) = (access.trusted_at, access.blocked_until);
             }
-            Role::Leader(leader) => (leader.routes, leader.is_blocked) = (routes, is_blocked),
+            Role::Leader(leader) => {
+                (leader.routes, leader.is_blocked, leader.blocked_duration) = (routes, is_blocked, blocked_duration)
+            }
             Role::Stopped => {}
         }
     }

@@ -24,7 +24,7 @@ const KILL: NodeFault = NodeFault::Kill { downtime: Duration::from_secs(600), cl
 const LEADER_KINDS: [&str; 5] = ["PUT log", "LIST inbox", "GET inbox", "DELETE inbox", "GET tables"];
 
 /// Three nodes without caches, whose checkpoint has rows. `error_probability` applies to every request.
-fn start_loaded_cluster(seed: u64, error_probability: f64) -> (Simulation, usize) {
+pub fn start_loaded_cluster(seed: u64, error_probability: f64) -> (Simulation, usize) {
     let mut scenario = Scenario::new_healthy(seed, 3);
     for node in &mut scenario.nodes {
         (node.engine.cache_bytes, node.tuning.layer_age) = (0, SECOND / 2);
@@ -39,7 +39,7 @@ fn start_loaded_cluster(seed: u64, error_probability: f64) -> (Simulation, usize
     (simulation, leader_index)
 }
 
-fn create_deletion() -> Request {
+pub fn create_deletion() -> Request {
     create_transaction(Vec::new(), vec![create_mutation(SEATS, (9, 0), MutationKind::Delete)])
 }
 

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use slotdb_format::wire::{NodeControl, NodeRole};
 use slotdb_sim::environment::{Random, RequestFailure, SubsetEffect, SubsetFault};
+use slotdb_sim::process::ClientSettings;
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
-use slotdb_sim::workload::create_schema;
+use slotdb_sim::workload::{Workload, create_schema};
 
 use crate::failover::{SECOND, start_cluster};
+use crate::partial_access::{create_deletion, start_loaded_cluster};
 use crate::seed_runner::check_seeds;
 use crate::store_routes::create_lasting_fault;
 
@@ -98,6 +100,52 @@ fn log_advances_among_lasting_faults_of_links_and_of_all_nodes_but_one() {
         duration
     };
     check_seeds(0..40, run_seed, |duration| *duration < MAX_STALL);
+}
+
+/// Reads of tables fail on all nodes but one follower, which then gets `list_link_faults(healthy index, leader index)`.
+/// Returns whether that follower leads 15 s after the start of a write that needs a stored row, and the number of
+/// epochs then and 10 s later.
+fn run_table_fault(seed: u64, list_link_faults: impl Fn(usize, usize) -> Vec<Fault>) -> (bool, [u64; 2]) {
+    let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
+    let healthy_index = (leader_index + 1 + seed as usize % 2) % 3;
+    for index in (0..3).filter(|index| *index != healthy_index) {
+        simulation.inject_fault(Fault::Node(Target::Node(index), NodeFault::FailRequests("GET tables")));
+    }
+    list_link_faults(healthy_index, leader_index).into_iter().for_each(|fault| simulation.inject_fault(fault));
+    simulation.add_client(ClientSettings::new_pinned(healthy_index), Workload::new_scripted(vec![create_deletion()]));
+    simulation.run_for(15 * SECOND).unwrap();
+    let is_leading = simulation.list_nodes(NodeRole::Leader) == [healthy_index];
+    let epoch_count = simulation.get_statistics().epoch_count;
+    simulation.run_for(10 * SECOND).unwrap();
+    (is_leading, [epoch_count, simulation.get_statistics().epoch_count])
+}
+
+/// A drained node first hands the leadership to each follower that has not yet failed at it.
+#[test]
+fn only_follower_that_can_read_the_tables_leads_if_no_request_reaches_it_even_if_it_is_drained() {
+    for control in [NodeControl::Undrain, NodeControl::Drain] {
+        let list_link_faults = |healthy_index, _| {
+            vec![
+                Fault::Node(Target::Node(healthy_index), NodeFault::Control(control)),
+                Fault::Node(Target::AllNodes, NodeFault::SilenceRequestsTo(healthy_index)),
+            ]
+        };
+        let is_expected = |&(is_leading, [epoch_count, later_count]): &(bool, [u64; 2])| {
+            is_leading && later_count == epoch_count && (epoch_count == 2 || control == NodeControl::Drain)
+        };
+        check_seeds(0..4, |seed| run_table_fault(seed, list_link_faults), is_expected);
+    }
+}
+
+/// The leader's log advances, and only its followers learn that its reads fail.
+#[test]
+#[should_panic(expected = "the node that can read the tables does not lead")]
+fn known_issue_only_node_that_can_read_the_tables_does_not_lead_without_a_link_to_the_leader() {
+    let (is_leading, _) = run_table_fault(0, |healthy_index, leader_index| {
+        let block_path = |source, destination| Fault::Node(Target::Node(source), NodeFault::BlockPathTo(destination));
+        vec![block_path(healthy_index, leader_index), block_path(leader_index, healthy_index)]
+    });
+    assert!(is_leading, "the node that can read the tables does not lead");
 }
 
 #[test]
