@@ -15,9 +15,10 @@ use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use slotdb::json::{JsonChangeSet, JsonObject, JsonWatchRanges};
 use slotdb::model::Query;
-use slotdb::{Consistency, Position, TableChange, TableChangeSet, Watch, WatchOptions};
+use slotdb::{Consistency, Position, TableChange, TableChangeSet, Watch, WatchItem, WatchOptions};
 
 use super::read::{parse_field_paths, parse_range};
 use crate::budget::Reservation;
@@ -36,8 +37,8 @@ struct Feed {
     watch: Watch<TableChangeSet>,
     /// Whether each change has its table's name.
     names_tables: bool,
-    /// Covers the change sets that `watch` has read and not yet returned.
-    buffered_reservation: Reservation,
+    /// Covers the change sets that `watch` has read and not yet returned. `watch` grows it while it coalesces.
+    buffered_reservation: Arc<Mutex<Reservation>>,
     /// The id of the last event. It must stay within the retained history, which can be as short as 5 s.
     sent_position: Position,
     /// The start of an event has been sent, so nothing but its rest can follow.
@@ -97,12 +98,16 @@ async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> Ca
         true => (database.watch_from_snapshot(options), COMMENT.into()),
         false => (database.watch_tables(options, after), format_progress(after)),
     };
+    let buffered_reservation = Arc::<Mutex<Reservation>>::default();
+    let (caller, reservation) = (call.caller.clone(), buffered_reservation.clone());
+    let reserve_bytes =
+        move |size_bytes| caller.response_budget.reserve_bytes(&mut reservation.lock(), size_bytes).is_ok();
     let feed = Feed {
         context: call.context.clone(),
         caller: call.caller.clone(),
-        watch: watch.with_window_bytes(WINDOW_BYTES),
+        watch: watch.with_window_bytes(WINDOW_BYTES).with_coalescing_budget(reserve_bytes),
         names_tables,
-        buffered_reservation: Reservation::default(),
+        buffered_reservation,
         sent_position: after,
         is_event_open: false,
         is_snapshot_pending,
@@ -124,9 +129,6 @@ async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> Ca
 impl Feed {
     async fn read_event(&mut self) -> Result<Bytes, ApiError> {
         let is_drained = self.watch.iter_buffered().next().is_none();
-        if is_drained {
-            self.buffered_reservation = Reservation::default();
-        }
         let result = tokio::time::timeout(self.context.keep_alive_interval, self.wait_for_advance()).await;
         let Some((change_set, is_last_part)) = result.unwrap_or(Ok(None))? else {
             self.sent_position = self.watch.get_resume_position();
@@ -136,20 +138,22 @@ impl Feed {
                 (false, false) => format_progress(self.sent_position),
             });
         };
-        if is_drained {
-            let buffered_bytes =
-                self.watch.iter_buffered().map(count_change_bytes).sum::<usize>() + self.watch.get_partial_bytes();
-            self.caller.response_budget.reserve_bytes(&mut self.buffered_reservation, buffered_bytes)?;
+        // A page is counted when it arrives, and until its last change set is returned.
+        if is_drained || self.watch.iter_buffered().next().is_none() {
+            let mut reservation = self.buffered_reservation.lock();
+            *reservation = Reservation::default();
+            self.caller.response_budget.reserve_bytes(&mut reservation, self.watch.count_buffered_bytes())?;
         }
         self.sent_position = self.watch.get_resume_position().min(change_set.position);
         let (mut reservation, change_bytes) = (Reservation::default(), count_change_bytes(&change_set));
-        self.caller.response_budget.reserve_bytes(&mut reservation, change_bytes)?;
+        self.caller.response_budget.reserve_bytes(&mut reservation, change_set.get_byte_count())?;
         let (names_tables, is_first_part) = (self.names_tables, !self.is_event_open);
         let event = if std::mem::take(&mut self.is_snapshot_pending) { "snapshot" } else { "change" };
         let format_part =
             move || format_change(event, JsonChangeSet::new(change_set, names_tables), is_first_part, is_last_part);
         let part = self.caller.run_json_work(change_bytes, format_part).await?;
-        let part = self.caller.response_budget.track_buffer(part, reservation)?;
+        drop(reservation);
+        let part = self.caller.response_budget.track_buffer(part, Reservation::default())?;
         self.is_event_open = !is_last_part;
         Ok(part)
     }

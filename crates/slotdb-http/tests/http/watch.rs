@@ -147,3 +147,43 @@ async fn watch_starts_with_a_snapshot_of_some_fields_unless_it_resumes() {
     }
     expect_status(cluster.create_request(0, "GET /v1/tables/t/watch?snapshot=true&after=0"), 400).await;
 }
+
+#[tokio::test]
+async fn coalescing_watch_sends_its_changes_early_once_they_fill_the_buffers() {
+    let cluster = Cluster::start_with_options(|options| options.max_buffered_bytes = 1 << 20).await;
+    let put = async || {
+        let request = cluster.create_request(0, "PUT /v1/tables/t/rows/1").json(&"x".repeat(50_000));
+        expect_status(request, 200).await["position"].as_u64().unwrap()
+    };
+    let response = cluster.create_request(0, "GET /v1/tables/t/watch?coalesce_ms=3600000").send().await.unwrap();
+    let mut events = Events { response, buffer: String::new() };
+    // The first change does not wait.
+    put().await;
+    events.read_change().await.unwrap();
+    let first_position = put().await;
+    for _ in 0..40 {
+        put().await;
+    }
+    let event = tokio::time::timeout(std::time::Duration::from_secs(30), events.read_change()).await;
+    let (id, change_set) = event.expect("the watch holds 2 MB outside the buffers").unwrap();
+    assert!(id.parse::<u64>().unwrap() > first_position && change_set["changes"].as_array().unwrap().len() == 1);
+}
+
+/// The keys and values of the page have under 100 KB.
+#[tokio::test]
+async fn page_of_small_changes_counts_with_its_memory() {
+    for (max_buffered_bytes, expected_event) in [(512 << 10, "event: error"), (8 << 20, "event: change")] {
+        let cluster = Cluster::start_with_options(|options| options.max_buffered_bytes = max_buffered_bytes).await;
+        for start in (0..5000).step_by(250) {
+            let create_put = |key| json!({ "op": "put", "table": "t", "key": [key], "value": 0 });
+            let body = json!({ "mutations": Value::from_iter((start..start + 250).map(create_put)) });
+            expect_status(cluster.create_request(0, "POST /v1/transactions").json(&body), 200).await;
+        }
+        let mut response = cluster.create_request(0, "GET /v1/tables/t/watch?after=0").send().await.unwrap();
+        let mut text = String::new();
+        while !text.contains("event: error") && !text.contains("event: change") {
+            text += std::str::from_utf8(&response.chunk().await.unwrap().unwrap()).unwrap();
+        }
+        assert!(text.contains(expected_event), "{text:.300}");
+    }
+}

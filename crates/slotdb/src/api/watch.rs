@@ -20,6 +20,8 @@ use crate::runtime::{PushOptions, WatchEvent, WatchReceiver};
 use crate::{ChangeSet, Consistency, KeyRange, Position, Result, TableChange, TableChangeSet};
 
 const DEFAULT_WINDOW_BYTES: u32 = 256 << 10;
+/// What the allocator adds to a change's table name, key, value and previous row.
+const CHANGE_OVERHEAD_BYTES: usize = 96;
 
 /// Which rows [`Database::watch_tables`] follows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -96,6 +98,8 @@ pub struct Watch<T = ChangeSet> {
     coalescing_interval: Option<Duration>,
     /// When the last coalesced change set was returned.
     coalesced_at: Option<Instant>,
+    /// See [`Self::with_coalescing_budget`].
+    reserve_bytes: Option<Box<dyn Fn(usize) -> bool + Send + Sync>>,
 }
 
 /// What a [`Watch`] returns.
@@ -110,6 +114,7 @@ pub trait WatchItem: Sized + Send + 'static {
     #[doc(hidden)]
     fn coalesce_items(_: &mut VecDeque<Self>) {}
 
+    /// The memory that it holds.
     #[doc(hidden)]
     fn get_byte_count(&self) -> usize {
         0
@@ -136,7 +141,8 @@ impl WatchItem for TableChangeSet {
     }
 
     fn get_byte_count(&self) -> usize {
-        self.changes.iter().map(|change| size_of::<TableChange>() + change.get_byte_count()).sum()
+        let content_bytes = self.changes.iter().map(|change| CHANGE_OVERHEAD_BYTES + change.get_byte_count());
+        size_of::<Self>() + self.changes.capacity() * size_of::<TableChange>() + content_bytes.sum::<usize>()
     }
 
     fn assemble_result(result: QueryResult, partial: &mut Option<TableChangeSet>) -> Option<Vec<Self>> {
@@ -189,6 +195,7 @@ impl Database {
             snapshot: None,
             coalescing_interval: None,
             coalesced_at: None,
+            reserve_bytes: None,
         }
     }
 }
@@ -229,7 +236,8 @@ impl<T: WatchItem> Watch<T> {
         while let Some(coalesced_at) = self.coalesced_at {
             byte_count += self.buffered.range(counted_length..).map(T::get_byte_count).sum::<usize>();
             counted_length = self.buffered.len();
-            if byte_count + self.get_partial_bytes() > MAX_PAGE_BYTES {
+            let held_bytes = byte_count + self.get_partial_memory_bytes();
+            if held_bytes > MAX_PAGE_BYTES || self.reserve_bytes.as_ref().is_some_and(|reserve| !reserve(held_bytes)) {
                 break;
             }
             match tokio::time::timeout(interval.saturating_sub(coalesced_at.elapsed()), self.read_changes(false)).await
@@ -265,6 +273,23 @@ impl<T: WatchItem> Watch<T> {
     #[doc(hidden)]
     pub fn with_window_bytes(self, window_bytes: u32) -> Self {
         Self { push_options: PushOptions { window_bytes, ..self.push_options }, ..self }
+    }
+
+    /// `reserve_bytes` gets the memory of all changes that wait for the coalescing interval, whenever it grows. They are
+    /// returned at once if it returns `false`.
+    #[doc(hidden)]
+    pub fn with_coalescing_budget(self, reserve_bytes: impl Fn(usize) -> bool + Send + Sync + 'static) -> Self {
+        Self { reserve_bytes: Some(Box::new(reserve_bytes)), ..self }
+    }
+
+    /// The memory of the changes that have been read and not returned.
+    #[doc(hidden)]
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.buffered.iter().map(T::get_byte_count).sum::<usize>() + self.get_partial_memory_bytes()
+    }
+
+    fn get_partial_memory_bytes(&self) -> usize {
+        self.partial.as_ref().map_or(0, WatchItem::get_byte_count)
     }
 
     /// Waits for one response, or with `returns_progress` at most for the next progress.
