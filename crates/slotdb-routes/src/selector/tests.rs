@@ -77,12 +77,14 @@ fn reads_that_span_a_pause_of_the_node_do_not_prevent_repeats() {
 #[test]
 fn direct_route_of_an_idle_node_is_lost_from_its_first_failure_until_its_next_answer() {
     let (mut selector, to_instant) = (create_selector(), |seconds: u64| Instant(seconds * 1_000_000));
-    let fail_directly = |route: &Route| if *route == Route::Direct { Outcome::Failed } else { Outcome::Answered };
-    let reads: [(u64, fn(&Route) -> Outcome, bool); 5] = [
-        (10, |_| Outcome::Answered, false),
-        (20, |_| Outcome::Failed, false),
+    let fail_directly: fn(&Route) -> Outcome =
+        |route| if *route == Route::Direct { Outcome::Failed } else { Outcome::Answered };
+    let [answer, fail_everywhere]: [fn(&Route) -> Outcome; 2] = [|_| Outcome::Answered, |_| Outcome::Failed];
+    let reads = [
+        (10, answer, false),
+        (20, fail_everywhere, false),
         (30, fail_directly, true),
-        (40, |_| Outcome::Answered, false),
+        (40, answer, false),
         (41, fail_directly, false),
     ];
     for (seconds, get_outcome, is_expected) in reads {
