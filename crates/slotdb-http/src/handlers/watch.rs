@@ -139,21 +139,22 @@ impl Feed {
             });
         };
         // A page is counted when it arrives, and until its last change set is returned.
+        let mut reservation = Reservation::default();
         if is_drained || self.watch.iter_buffered().next().is_none() {
-            let mut reservation = self.buffered_reservation.lock();
-            *reservation = Reservation::default();
-            self.caller.response_budget.reserve_bytes(&mut reservation, self.watch.count_buffered_bytes())?;
+            let mut buffered_reservation = self.buffered_reservation.lock();
+            // The event keeps those bytes, since other watches would take them from a full budget.
+            reservation = std::mem::take(&mut buffered_reservation);
+            self.caller.response_budget.reserve_bytes(&mut buffered_reservation, self.watch.count_buffered_bytes())?;
         }
         self.sent_position = self.watch.get_resume_position().min(change_set.position);
-        let (mut reservation, change_bytes) = (Reservation::default(), count_change_bytes(&change_set));
+        let change_bytes = count_change_bytes(&change_set);
         self.caller.response_budget.reserve_bytes(&mut reservation, change_set.get_byte_count())?;
         let (names_tables, is_first_part) = (self.names_tables, !self.is_event_open);
         let event = if std::mem::take(&mut self.is_snapshot_pending) { "snapshot" } else { "change" };
         let format_part =
             move || format_change(event, JsonChangeSet::new(change_set, names_tables), is_first_part, is_last_part);
         let part = self.caller.run_json_work(change_bytes, format_part).await?;
-        drop(reservation);
-        let part = self.caller.response_budget.track_buffer(part, Reservation::default())?;
+        let part = self.caller.response_budget.track_buffer(part, reservation)?;
         self.is_event_open = !is_last_part;
         Ok(part)
     }
