@@ -1,7 +1,7 @@
 # A mirror's nodes refused HTTP watches, named tokens and the primary's id (5.9)
 
 **Found by** a tester, a model: `views/mirror_refuses_http_watch`, `views/mirror_refuses_named_token`, `views/cli_watch_of_mirror_hangs_after_outage` and
-`views/http_pinned_id_refused_after_promotion`. The watch from a later position was a lead.
+`views/http_pinned_id_refused_after_promotion`. The watch from a later position came from reading.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -23,6 +23,8 @@ pub const LATE_READ_CONNECTION: ConnectionId = ConnectionId(u64::MAX);
 #[derive(Debug, Default)]
 pub struct MirrorModel {
     pub mirror_id: DatabaseId,
+    /// The mirror that had this one's prefix before. Only its slots and reports are exempt from the checks.
+    pub previous_id: Option<DatabaseId>,
     /// The operator has begun to remove the mirror, so no promotion follows.
     pub is_removed: bool,
     /// The resume slot of the seed. A lower slot is from an earlier mirror in the prefix.
@@ -267,7 +269,10 @@ impl Oracle {
     pub fn check_mirror_change(&mut self, path: &str, bytes: Option<Bytes>, bucket: &Bucket) -> CheckResult {
         require!(!path.starts_with(WRONG_BUCKET_PREFIX), MirrorPrefix, "a node has changed {path}, outside the mirror");
         match (parse_slot_number(path), bytes) {
-            (Some(slot_number), Some(bytes)) if self.mirror.first_slot.is_none_or(|first| slot_number < first) => {
+            (Some(slot_number), Some(bytes))
+                if self.mirror.previous_id.is_some()
+                    && self.mirror.first_slot.is_none_or(|first| slot_number < first) =>
+            {
                 self.mirror.late_slot_count += usize::from(*bytes != *FENCE_OBJECT);
                 Ok(())
             }
@@ -332,7 +337,7 @@ impl Oracle {
         let MirrorStatus::Primary(status) = status else { return Ok(()) };
         let (reported, copied) = (status.mirrored_position, self.mirror.get_kept_position());
         require!(
-            reported <= copied || status.setting.mirror_id != self.mirror.mirror_id,
+            reported <= copied || Some(status.setting.mirror_id) == self.mirror.previous_id,
             MirrorPrefix,
             "node {node_index} reports {reported} as mirrored, but the mirror has {copied}"
         );

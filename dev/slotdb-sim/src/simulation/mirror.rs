@@ -47,6 +47,8 @@ pub enum MirrorEnding {
     LosslessPromotion,
     /// No operator acts. The regions lose each other for a while, and the primary's nodes then stop.
     AutomaticFailover,
+    /// The same, and the primary's nodes are paused for the whole outage.
+    PausedAutomaticFailover,
     /// Some nodes have a wrong bucket for the mirror during the faults. The operator then removes the mirror, and adds one with
     /// the same prefixes while the old leader is paused. The run continues as in `Recovery` or `LosslessPromotion`.
     Replacement,
@@ -85,9 +87,9 @@ pub fn run_mirror_scenario(seed: u64, ending: MirrorEnding) -> CheckResult<(RunR
         _ => scenario,
     };
     scenario.is_erasure_checked = false;
+    let is_automatic = matches!(ending, MirrorEnding::AutomaticFailover | MirrorEnding::PausedAutomaticFailover);
     let changes_mode =
-        matches!(ending, MirrorEnding::LosslessPromotion | MirrorEnding::AutomaticFailover | MirrorEnding::Replacement)
-            || seed % 4 == 3;
+        is_automatic || matches!(ending, MirrorEnding::LosslessPromotion | MirrorEnding::Replacement) || seed % 4 == 3;
     if changes_mode {
         // A node of a synchronous primary serves only while it reaches the leader.
         scenario.lasting_faults.clear();
@@ -101,13 +103,14 @@ pub fn run_mirror_scenario(seed: u64, ending: MirrorEnding) -> CheckResult<(RunR
         changes_mode,
         misconfigures_nodes: ending == MirrorEnding::Replacement,
     };
-    run.simulation.context.oracle.mirror = MirrorModel::new(seed % 3 == 1 || ending == MirrorEnding::AutomaticFailover);
+    run.simulation.context.oracle.mirror = MirrorModel::new(seed % 3 == 1 || is_automatic);
     run.add_mirror()?;
     run.run_faults(faults)?;
     match ending {
         MirrorEnding::Recovery => run.check_recovery()?,
         MirrorEnding::LosslessPromotion => run.check_lossless_promotion()?,
-        MirrorEnding::AutomaticFailover => run.check_automatic_failover()?,
+        MirrorEnding::AutomaticFailover => run.check_automatic_failover(false)?,
+        MirrorEnding::PausedAutomaticFailover => run.check_automatic_failover(true)?,
         MirrorEnding::Replacement => run.check_replacement()?,
         ending => run.check_promotion(ending)?,
     }
@@ -555,7 +558,7 @@ impl MirrorRun {
         Ok(())
     }
 
-    fn check_automatic_failover(&mut self) -> CheckResult {
+    fn check_automatic_failover(&mut self, has_long_pause: bool) -> CheckResult {
         self.reach_synchronous_mode()?;
         self.setting = MirrorSetting { is_automatic: true, ..self.setting.to_next_revision() };
         let (revision, deadline) = (self.setting.revision, self.simulation.get_time() + REGION_OUTAGE * 6);
@@ -567,11 +570,12 @@ impl MirrorRun {
         let is_promoted = |oracle: &Oracle| oracle.mirror.witness_statuses.contains(&Some(WitnessStatus::Promoted));
         self.run_for_at_most(2000)?;
         self.simulation.set_mirror_reachable(false);
-        let pause = match self.draw_integer(7) {
+        let pause = match self.draw_integer(5) {
+            _ if has_long_pause => Some(REGION_OUTAGE),
             // The revocation then races with the promotion.
             0..=2 => Some(Duration::from_millis(3000 + self.draw_integer(2500))),
             // The promotion then usually precedes it.
-            3..=5 => Some(REGION_OUTAGE),
+            3 => Some(REGION_OUTAGE),
             _ => None,
         };
         if let Some(pause) = pause {

@@ -148,6 +148,12 @@ fn automatic_failover_survives_the_loss_of_either_region() {
     let reports = run_seeds(MirrorEnding::AutomaticFailover);
     assert!(reports.iter().all(|report| report.is_lossless));
     assert_reached(&reports, "a return to the synchronous mode", |report| report.has_returned);
+}
+
+#[test]
+fn automatic_failover_promotes_the_mirror_of_a_paused_primary() {
+    let reports = run_seeds(MirrorEnding::PausedAutomaticFailover);
+    assert!(reports.iter().all(|report| report.is_lossless));
     assert_reached(&reports, "a promotion before any revocation", |report| !report.has_returned);
 }
 

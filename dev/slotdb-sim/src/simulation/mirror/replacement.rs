@@ -106,6 +106,7 @@ impl MirrorRun {
         let mut paths = self.simulation.list_mirror_paths();
         let has_third_witness = self.simulation.context.oracle.mirror.has_third_witness;
         self.simulation.context.oracle.mirror = MirrorModel::new(has_third_witness);
+        self.simulation.context.oracle.mirror.previous_id = Some(self.setting.mirror_id);
         let witness_path = join_mirror_path(&ObjectName::Witness.to_string());
         let (keeps_log, keeps_third_witness) = (self.draw_integer(1) == 0, self.draw_integer(1) == 0);
         paths.retain(|path| !keeps_log && *path != witness_path);
