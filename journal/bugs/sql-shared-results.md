@@ -10,4 +10,4 @@ Found by a tester, a model (3.6).
 
 **Test.** `test_planner.py`, whose cases failed before the fix.
 
-**Cost.** Not measured. As a value of the select list, or under `NOT`, `n <> 0 AND 10 / n > 1` can still fail with a division by zero; SQL does not define that order.
+**Cost.** Not measured. Still open, with a test: as a value of the select list, `n <> 0 AND 10 / n > 1` can fail with a division by zero, and `CASE` does not keep a subquery, or its key, from being evaluated.

@@ -12,6 +12,7 @@ TOTALS = """WITH buyers AS (SELECT customer FROM purchases GROUP BY customer), t
             GROUP BY b.customer, p.event)"""
 TWO_IDS = "FROM shows s JOIN purchases q ON q.event = s.event WHERE s.id = p.event AND q.id = p.seats"
 SHOW_COUNT = "(SELECT count(*) FROM shows s WHERE s.id = p.event)"
+SORTED_ROWS = "(SELECT i FROM generate_series(1, 20000) i ORDER BY i * 7919 % 20011 LIMIT 19000) t"
 SAME_COUPON = "FROM purchases p JOIN shows s ON p.coupon IS NOT DISTINCT FROM s.coupon"
 
 QUERIES = {
@@ -36,7 +37,7 @@ QUERIES = {
     "repeated key": "SELECT event FROM purchases GROUP BY 1, event HAVING count(*) > 1",
     "repeated key in ROLLUP": "SELECT event, seats, count(*) FROM purchases GROUP BY event, ROLLUP (2, event)",
     "subquery in a key": """SELECT id > (SELECT avg(id) FROM shows), count(*) FROM purchases
-        GROUP BY id, ROLLUP (id > (SELECT avg(id) FROM shows))""",
+        GROUP BY ROLLUP (id > (SELECT avg(id) FROM shows))""",
     "correlated key": f"SELECT {SHOW_COUNT} AS c, sum({SHOW_COUNT}) FROM purchases p GROUP BY c, {SHOW_COUNT}",
     "repeated correlated subquery": f"""SELECT {SHOW_COUNT}, max({SHOW_COUNT}), rank() OVER (ORDER BY {SHOW_COUNT})
         FROM purchases p GROUP BY event HAVING {SHOW_COUNT} > 0""",
@@ -56,6 +57,13 @@ QUERIES = {
     "CASE in a list": "SELECT id FROM purchases WHERE event + 1 IN (nullif(seats, 3), 4)",
     "computed column in a list": """SELECT id FROM (SELECT id, event, nullif(seats, 3) AS k FROM purchases) p
         WHERE event + 1 IN (k, 4)""",
+    "guarded quotient under NOT": "SELECT id FROM purchases WHERE NOT (seats = 0 OR 6 / seats > 2)",
+    "key of a key in ROLLUP": "SELECT id % 2, id, count(*) FROM purchases GROUP BY ROLLUP (id % 2, id)",
+    "string_agg of sorted rows": f"SELECT string_agg(i::text, ',') FROM {SORTED_ROWS}",
+    "string_agg of DISTINCT ON": """SELECT string_agg(k::text, ',')
+        FROM (SELECT DISTINCT ON (i % 50) i % 50 AS k FROM generate_series(1, 99) i ORDER BY i % 50 DESC) t""",
+    "window over sorted rows": f"SELECT i, row_number() OVER (), rank() OVER () FROM {SORTED_ROWS}",
+    "LIMIT of sorted rows": f"SELECT i FROM (SELECT * FROM {SORTED_ROWS} WHERE i % 2 = 0) u LIMIT 5 OFFSET 5000",
     "mirrored equality": "SELECT id FROM purchases WHERE event = 1 AND 1 = event",
     "mirrored bound": "SELECT id FROM purchases WHERE event >= 1 AND 1 < event",
     "NULL bound": "SELECT id FROM purchases WHERE event > NULL AND event > 1",
@@ -84,6 +92,9 @@ def test_a_query_has_the_same_rows(fetch_rows, postgres, name):
         ("0 IN (SELECT count(*) FROM shows s WHERE s.id = p.id GROUP BY ROLLUP (s.coupon))", "ROLLUP in a correlated"),
         ("1 = (SELECT count(*) FROM shows s WHERE s.id < p.id)", "only with ="),
         ("id IN (SELECT id + 1 FROM shows GROUP BY id, ROLLUP (id + 1::integer))", "exactly as in GROUP BY"),
+        ("id IN (SELECT mod(id, 2) FROM shows GROUP BY ROLLUP (id, id % 2))", "exactly as in GROUP BY"),
+        ("true IN (SELECT id IN (1) FROM shows GROUP BY ROLLUP (id, id = 1))", "condition on other keys"),
+        ("id IN (SELECT id FROM shows GROUP BY ROLLUP (id, coalesce(id)))", "copy of another key"),
         ("id IN (VALUES ((SELECT 1)))", "subquery in VALUES"),
     ],
 )
@@ -109,6 +120,34 @@ def test_an_invalid_query_fails(connection, postgres, query):
     for database in (postgres, connection):
         with pytest.raises((psycopg.ProgrammingError, psycopg.NotSupportedError)):
             database.execute(query)
+
+
+@pytest.mark.xfail(raises=psycopg.DataError, strict=True)
+@pytest.mark.parametrize(
+    "value",
+    [
+        "seats <> 0 AND 6 / seats > 2",
+        "CASE WHEN id < 0 THEN (SELECT 1 / count(*) FROM shows WHERE id < 0) END",
+        "CASE WHEN seats <> 0 THEN (SELECT count(*) FROM shows s WHERE s.id = 2 / p.seats) END",
+    ],
+)
+def test_known_issue_a_guard_prevents_a_division_by_zero(fetch_rows, postgres, value):
+    query = f"SELECT {value} FROM purchases p ORDER BY id"
+    assert postgres.execute(query).fetchall() == fetch_rows(query)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT (SELECT count(*) FROM {} WHERE code = c.code) FROM (VALUES ('a')) c (code)",
+        "SELECT 'all' AS code FROM {} GROUP BY code",
+        "SELECT code FROM {}, (SELECT 'a' AS code) c",
+    ],
+)
+def test_an_alias_does_not_hide_a_field_that_was_not_sampled(fetch_rows, create_table, query):
+    table = create_table({index: {"code": "a"} if index == 15 else {"n": 1} for index in range(30)}, str(len(query)))
+    with pytest.raises(psycopg.ProgrammingError, match=r"ambiguous.* row \[15\]"):
+        fetch_rows(query.format(table))
 
 
 def test_a_subquery_for_a_value_has_at_most_one_row(fetch_rows):

@@ -103,8 +103,7 @@ impl Engine {
         start_time: NaiveDateTime,
     ) -> Result<QueryPlan> {
         statement.check_read_only()?;
-        let names = statement.unqualified_names.clone();
-        let schema = Arc::new(SnapshotSchema::new(snapshot, self.table_options, names, !statement.uses_catalog));
+        let schema = Arc::new(SnapshotSchema::new(snapshot, self.table_options, !statement.uses_catalog));
         let mut state = self.create_state().build();
         let catalog = state.catalog_list().catalog(CATALOG_NAME).expect("`create_state` registers it");
         catalog.register_schema(SCHEMA_NAME, schema.clone())?;
@@ -134,7 +133,7 @@ impl Engine {
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
-        Ok(QueryPlan { state, plan, query, tables, start_time, unsupported_time_zone: None })
+        Ok(QueryPlan { state, plan, query, schema, tables, start_time, unsupported_time_zone: None })
     }
 
     fn create_state(&self) -> SessionStateBuilder {
@@ -162,6 +161,7 @@ pub struct QueryPlan {
     plan: LogicalPlan,
     /// `None` for DESCRIBE.
     query: Option<Box<Query>>,
+    schema: Arc<SnapshotSchema>,
     tables: Tables,
     start_time: NaiveDateTime,
     unsupported_time_zone: Option<String>,
@@ -201,7 +201,9 @@ impl QueryPlan {
         let Some(query) = &self.query else {
             return Ok(self.plan.clone());
         };
-        let plan = self.create_binder(Some(parameters)).bind_statement(query)?;
+        let binder = self.create_binder(Some(parameters));
+        let plan = binder.bind_statement(query)?;
+        self.schema.add_resolved_names(binder.into_resolved_names());
         Ok(match self.plan.clone() {
             LogicalPlan::Explain(explain) => {
                 LogicalPlan::Explain(Explain { plan: plan.into(), stringified_plans: Vec::new(), ..explain })

@@ -1,6 +1,5 @@
 //! Parses statements, and bounds their size.
 
-use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{Expr, Select, Statement, Visit, Visitor};
@@ -21,7 +20,6 @@ pub struct ParsedStatement {
     pub syntax: Statement,
     /// The statement describes tables instead of reading them.
     pub(super) uses_catalog: bool,
-    pub(super) unqualified_names: BTreeSet<String>,
 }
 
 pub fn parse_statements(text: &str) -> Result<Vec<ParsedStatement>> {
@@ -46,7 +44,7 @@ pub fn parse_statements(text: &str) -> Result<Vec<ParsedStatement>> {
             rewrite_catalog_statement(&mut syntax)?;
         }
         rewrite_statement(&mut syntax)?;
-        Ok(ParsedStatement { syntax, uses_catalog, unqualified_names: inspector.unqualified_names })
+        Ok(ParsedStatement { syntax, uses_catalog })
     };
     statements?.into_iter().map(inspect_statement).collect()
 }
@@ -68,7 +66,6 @@ impl ParsedStatement {
 struct Inspector {
     depth: usize,
     table_count: usize,
-    unqualified_names: BTreeSet<String>,
 }
 
 impl Visitor for Inspector {
@@ -85,10 +82,7 @@ impl Visitor for Inspector {
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_expr(&mut self, expression: &Expr) -> ControlFlow<SqlError> {
-        if let Expr::Identifier(identifier) = expression {
-            self.unqualified_names.insert(identifier.value.clone());
-        }
+    fn pre_visit_expr(&mut self, _expression: &Expr) -> ControlFlow<SqlError> {
         self.depth += 1;
         if self.depth > MAX_EXPRESSION_DEPTH {
             return ControlFlow::Break(

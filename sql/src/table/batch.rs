@@ -28,7 +28,7 @@ pub struct BatchEncoder {
 }
 
 impl BatchEncoder {
-    /// A row that has one of `ambiguous_names` is an error: the statement took that name for another table's column.
+    /// A row that has one of `ambiguous_names` is an error: the statement took that name for something else.
     pub fn new(table: Name, columns: Vec<Column>, ambiguous_names: Vec<String>) -> Self {
         let field_columns = columns.iter().enumerate().filter(|(_, column)| column.source == Source::Field);
         let mut fields = Vec::from_iter(field_columns.map(|(index, column)| (column.name.clone(), Some(index))));
@@ -74,8 +74,8 @@ impl BatchEncoder {
         });
         let Some(name) = ambiguous_name else { return Ok(()) };
         Err(ErrorKind::Planning.with_message(format!(
-            "the name {name:?} is ambiguous: it is a column of another table, and row {} of table {:?} has such a \
-             field, which was not sampled; qualify the name with its table",
+            "the name {name:?} is ambiguous: it is an alias or a column of another table, and row {} of table {:?} has such a \
+             field, which was not sampled; qualify the name with its table, or rename the alias",
             format_key(row.key),
             self.table
         )))

@@ -25,8 +25,6 @@ use crate::error::ErrorKind;
 #[derive(Debug)]
 pub struct SnapshotSchema {
     context: Arc<StatementContext>,
-    /// The statement's identifiers without a table.
-    unqualified_names: BTreeSet<String>,
     sampled_tables: Mutex<HashMap<String, Arc<Table>>>,
 }
 
@@ -35,19 +33,19 @@ struct StatementContext {
     snapshot: Snapshot,
     options: TableOptions,
     may_read_rows: bool,
-    /// The unqualified names that are columns of a sampled table.
+    /// The unqualified names that would mean something else if a table had a field of that name.
     resolved_names: Mutex<BTreeSet<String>>,
 }
 
 impl SnapshotSchema {
-    pub fn new(
-        snapshot: Snapshot,
-        options: TableOptions,
-        unqualified_names: BTreeSet<String>,
-        may_read_rows: bool,
-    ) -> Self {
+    pub fn new(snapshot: Snapshot, options: TableOptions, may_read_rows: bool) -> Self {
         let context = Arc::new(StatementContext { snapshot, options, may_read_rows, resolved_names: Mutex::default() });
-        Self { context, unqualified_names, sampled_tables: Mutex::default() }
+        Self { context, sampled_tables: Mutex::default() }
+    }
+
+    /// Makes each later scan fail on a row that has one of `names` as a field that was not sampled.
+    pub fn add_resolved_names(&self, names: BTreeSet<String>) {
+        self.context.resolved_names.lock().expect("no holder panics").extend(names);
     }
 
     fn find_table(&self, name: &str) -> Option<&TableInfo> {
@@ -81,8 +79,6 @@ impl SchemaProvider for SnapshotSchema {
             result => result?,
         };
         let (is_small, columns) = (sample.is_whole_table, sample.infer_columns(&info.declared_fields));
-        let names = columns.iter().filter_map(|column| self.unqualified_names.get(&column.name).cloned());
-        context.resolved_names.lock().expect("no holder panics").extend(names);
         let schema = Arc::new(Schema::new(Vec::from_iter(columns.iter().map(Column::to_field))));
         let table = Arc::new(Table { context, info: info.clone(), columns, schema, is_small });
         self.sampled_tables.lock().expect("no holder panics").insert(name.to_owned(), table.clone());

@@ -48,6 +48,9 @@ impl Binder<'_> {
         match (name, &types[..]) {
             ("now" | "current_timestamp", []) => Ok(now()),
             ("current_date", []) => self.cast(now(), SqlType::Date, scope),
+            ("mod", _) => self.call_overload("%", arguments, scope),
+            ("ceiling", _) => self.call_overload("ceil", arguments, scope),
+            ("char_length", _) => self.call_overload("length", arguments, scope),
             ("current_database", []) => Ok(create_text(CATALOG_NAME)),
             ("current_schema", []) => Ok(create_text(SCHEMA_NAME)),
             ("version", []) => {

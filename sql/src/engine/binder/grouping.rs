@@ -6,7 +6,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
 use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::expr::{Exists, InSubquery, WindowFunction};
-use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan, Window, lit};
+use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan, SortExpr, Window, WindowFrameUnits, lit};
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr, Select};
 
 use super::names::{Label, Namespace};
@@ -14,6 +14,7 @@ use super::{Binder, Scope};
 use crate::engine::operators::{create_aggregate, create_projection, remove_duplicates};
 use crate::error::{ErrorKind, Result, SqlError};
 use crate::functions::refuse;
+use crate::limits::check_limits;
 
 impl Binder<'_> {
     /// The first of `values` are the outputs, which have `labels`.
@@ -23,6 +24,7 @@ impl Binder<'_> {
         select: &Select,
         labels: &[Label],
         values: &mut [Expr],
+        input_order: &[SortExpr],
         namespace: &Namespace<'_>,
     ) -> Result<LogicalPlan> {
         let (key_syntax, set_lengths) = list_group_keys(select)?;
@@ -51,7 +53,12 @@ impl Binder<'_> {
             return refuse("a constant in ROLLUP is not supported");
         }
         let calls = calls.into_iter().zip(&call_columns).map(|(call, column)| match call {
-            Expr::AggregateFunction(call) => Ok(self.bind_aggregate(call, scope)?.alias(&column.name)),
+            Expr::AggregateFunction(mut call) => {
+                if call.params.order_by.is_empty() && !call.params.distinct {
+                    call.params.order_by = input_order.to_vec();
+                }
+                Ok(self.bind_aggregate(call, scope)?.alias(&column.name))
+            }
             _ => unreachable!("only aggregates were extracted"),
         });
         let mut calls = calls.collect::<Result<Vec<_>>>()?;
@@ -60,6 +67,9 @@ impl Binder<'_> {
             calls.push(count(lit(1)).alias(self.names.create_column("count").name));
         }
         let key_columns = self.names.append_columns(&mut input, key_values)?;
+        if set_lengths.len() > 1 {
+            check_dependent_keys(&keys, &key_columns, &input_schema, namespace)?;
+        }
         for value in values.iter_mut().chain(&mut condition) {
             *value = replace_keys(std::mem::take(value), &keys, &key_columns, &input_schema, namespace)?;
         }
@@ -97,11 +107,24 @@ impl Binder<'_> {
         Ok(())
     }
 
-    pub(super) fn bind_windows(&self, mut plan: LogicalPlan, values: &mut [Expr]) -> Result<LogicalPlan> {
+    pub(super) fn bind_windows(
+        &self,
+        mut plan: LogicalPlan,
+        values: &mut [Expr],
+        input_order: &[SortExpr],
+    ) -> Result<LogicalPlan> {
         let (mut calls, columns) = self.extract_calls(values, |part| matches!(part, Expr::WindowFunction(_)))?;
         self.join_subqueries(std::slice::from_mut(&mut plan), &mut calls)?;
         let calls = calls.into_iter().map(|call| match call {
-            Expr::WindowFunction(call) => self.bind_window_function(*call, &Scope { schema: plan.schema() }),
+            Expr::WindowFunction(mut call) => {
+                // For RANGE and for a rank, rows without ORDER BY are all peers.
+                let counts_rows =
+                    call.params.window_frame.units == WindowFrameUnits::Rows && !call.fun.name().ends_with("rank");
+                if call.params.order_by.is_empty() && counts_rows {
+                    call.params.order_by = input_order.to_vec();
+                }
+                self.bind_window_function(*call, &Scope { schema: plan.schema() })
+            }
             _ => unreachable!("only window functions were extracted"),
         });
         let mut calls = calls.collect::<Result<Vec<WindowFunction>>>()?;
@@ -169,6 +192,31 @@ fn list_group_keys(select: &Select) -> Result<(Vec<&ast::Expr>, Vec<usize>)> {
         _ => return refuse("GROUP BY takes at most one ROLLUP, which has no empty list"),
     }
     Ok((keys, set_lengths))
+}
+
+/// A key that the others can compute is NULL in a subtotal only where PostgreSQL recognizes it. That cannot be predicted
+/// for conditions, which its parser rewrites, nor for a call that returns its argument.
+fn check_dependent_keys(
+    keys: &[Expr],
+    key_columns: &[Column],
+    input_schema: &DFSchema,
+    namespace: &Namespace<'_>,
+) -> Result<()> {
+    for (key, column) in keys.iter().zip(key_columns).filter(|(key, _)| key.try_as_col().is_none()) {
+        check_limits()?;
+        let other_pairs = keys.iter().cloned().zip(key_columns.iter().cloned()).filter(|(other, _)| other != key);
+        let (other_keys, other_columns): (Vec<_>, Vec<_>) = other_pairs.unzip();
+        let has_condition =
+            key.exists(|part| Ok(!matches!(part, Expr::ScalarFunction(_) | Expr::Column(_)) && !is_literal(part)))?;
+        if other_columns.contains(column)
+            || has_condition && replace_keys(key.clone(), &other_keys, &other_columns, input_schema, namespace).is_ok()
+        {
+            return refuse(
+                "with ROLLUP, a key that is a copy of another key, or a condition on other keys, is not supported",
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Replaces each of `keys` in `value` with its column. No other column of `input_schema` may remain.

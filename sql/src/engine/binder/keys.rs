@@ -32,10 +32,11 @@ impl Binder<'_> {
         outputs: &[Expr],
         namespace: &Namespace<'_>,
     ) -> Result<Expr> {
-        if let ast::Expr::Identifier(name) = remove_parentheses(key)
-            && let Some(column) = find_column(namespace.columns, None, &name.value)?
-        {
-            return Ok(column.to_expression());
+        if let ast::Expr::Identifier(name) = remove_parentheses(key) {
+            self.record_name(&name.value, namespace);
+            if let Some(column) = find_column(namespace.columns, None, &name.value)? {
+                return Ok(column.to_expression());
+            }
         }
         self.resolve_sort_key(key, labels, outputs, namespace)
     }

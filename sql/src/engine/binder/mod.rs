@@ -20,7 +20,7 @@ mod subqueries;
 mod tables;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use chrono::NaiveDateTime;
@@ -65,6 +65,8 @@ pub struct Binder<'a> {
     /// The size of the parameters and operands that were written more than once.
     copied_bytes: Cell<usize>,
     table_count: Cell<usize>,
+    /// The unqualified names that a field which was not sampled would hide, or make ambiguous.
+    resolved_names: RefCell<BTreeSet<String>>,
     /// The value of each correlated subquery that has been joined, by the name of its column.
     joined_values: RefCell<HashMap<String, Expr>>,
 }
@@ -75,6 +77,9 @@ struct Selection {
     /// Bound to the columns of `plan`. A string literal or NULL may have no type yet.
     outputs: Vec<Expr>,
     labels: Vec<Label>,
+    /// The columns of `plan` by which its rows are sorted. The operators above it run in parallel, so one that depends
+    /// on the order of rows sorts by them again.
+    order: Vec<SortExpr>,
 }
 
 /// The columns that an expression can refer to.
@@ -101,7 +106,7 @@ impl<'a> Binder<'a> {
         start_time: NaiveDateTime,
         unsupported_time_zone: Option<&'a str>,
     ) -> Self {
-        let (names, inferred_types, copied_bytes, table_count, joined_values) = Default::default();
+        let (names, inferred_types, copied_bytes, table_count, resolved_names, joined_values) = Default::default();
         Self {
             state,
             tables,
@@ -113,6 +118,7 @@ impl<'a> Binder<'a> {
             copied_bytes,
             table_count,
             joined_values,
+            resolved_names,
         }
     }
 
@@ -124,6 +130,16 @@ impl<'a> Binder<'a> {
             value.alias_qualified(Some(TableReference::bare(format!("output{index}"))), label.title)
         });
         rewrite_plan(create_projection(selection.plan, outputs.collect())?, &self.names)
+    }
+
+    pub fn into_resolved_names(self) -> BTreeSet<String> {
+        self.resolved_names.into_inner()
+    }
+
+    fn record_name(&self, name: &str, namespace: &Namespace<'_>) {
+        if namespace.has_table_without(name) {
+            self.resolved_names.borrow_mut().insert(name.to_owned());
+        }
     }
 
     /// The type of each parameter, if its context implies one.

@@ -35,6 +35,8 @@ pub struct NamedColumn {
     pub field: FieldRef,
     /// USING has merged it with another one, so only `table.name` refers to it.
     pub is_merged: bool,
+    /// Its table can have fields that were not sampled.
+    pub is_stored: bool,
 }
 
 impl NamedColumn {
@@ -71,6 +73,20 @@ impl<'a> Namespace<'a> {
             is_used.set(true);
             Some((*table, Self { with_queries: &level.with_queries[..index], ..*level }))
         })
+    }
+
+    /// Whether the search for the column `name` passes a stored table that lacks it.
+    pub fn has_table_without(&self, name: &str) -> bool {
+        let has_name = |columns: &[NamedColumn]| columns.iter().any(|column| column.label.name == name);
+        for level in self.list_levels() {
+            let mut tables = level.columns.chunk_by(|first, second| first.table == second.table);
+            if tables.any(|columns| columns[0].is_stored && !has_name(columns)) {
+                return true;
+            } else if has_name(level.columns) {
+                break;
+            }
+        }
+        false
     }
 
     pub fn resolve_column(&self, identifiers: &[Ident]) -> Result<Expr> {

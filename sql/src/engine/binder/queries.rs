@@ -73,8 +73,10 @@ impl Binder<'_> {
             Some(index) => Ok(create_sort_key(selection.outputs[index].clone(), key)),
             None => refuse("ORDER BY after VALUES, UNION, INTERSECT or EXCEPT takes only output names and positions"),
         });
-        let keys = keys.collect::<Result<_>>()?;
-        selection.plan = self.create_sort(selection.plan, keys)?;
+        if !order.is_empty() {
+            selection.order = keys.collect::<Result<_>>()?;
+            selection.plan = self.create_sort(selection.plan, selection.order.clone())?;
+        }
         Ok(selection)
     }
 
@@ -135,7 +137,7 @@ impl Binder<'_> {
         if operator == SetOperator::Union && !keeps_duplicates {
             plan = self.create_distinct(plan, outputs.clone(), Vec::new())?;
         }
-        Ok(Selection { plan, outputs, labels: left.labels })
+        Ok(Selection { plan, outputs, labels: left.labels, order: Vec::new() })
     }
 
     fn bind_values(&self, values: &ast::Values, namespace: &Namespace<'_>) -> Result<Selection> {
@@ -168,6 +170,6 @@ impl Binder<'_> {
         }
         let schema = Arc::new(DFSchema::from_unqualified_fields(fields.into(), Default::default())?);
         let plan = LogicalPlan::Values(Values { schema, values: rows });
-        Ok(Selection { outputs: list_columns(&plan), labels, plan })
+        Ok(Selection { outputs: list_columns(&plan), labels, plan, order: Vec::new() })
     }
 }

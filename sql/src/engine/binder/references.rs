@@ -51,7 +51,10 @@ impl Binder<'_> {
         let refuse_syntax = || refuse(format!("{:.60} is not supported", syntax.to_string()));
         Ok(match syntax {
             Syntax::Nested(operand) => resolve(operand)?,
-            Syntax::Identifier(name) => namespace.resolve_column(std::slice::from_ref(name))?,
+            Syntax::Identifier(name) => {
+                self.record_name(&name.value, namespace);
+                namespace.resolve_column(std::slice::from_ref(name))?
+            }
             Syntax::CompoundIdentifier(names) => namespace.resolve_column(names)?,
             Syntax::Value(value) => match &value.value {
                 Value::Number(text, _) if let Ok(integer) = text.parse::<i64>() => lit(integer),

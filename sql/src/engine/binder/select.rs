@@ -12,7 +12,7 @@ use super::references::create_sort_key;
 use super::row_ids::append_row_ids;
 use super::tables::{Relation, list_identifiers};
 use super::{Binder, Scope, Selection};
-use crate::engine::operators::{create_filter, remove_duplicates};
+use crate::engine::operators::{create_filter, has_all_columns, remove_duplicates};
 use crate::error::{ErrorKind, Result};
 use crate::functions::refuse;
 
@@ -23,7 +23,7 @@ impl Binder<'_> {
         order: &[OrderByExpr],
         outer: &Namespace<'_>,
     ) -> Result<Selection> {
-        let Relation { mut plan, columns } = self.bind_from(&select.from, outer)?;
+        let Relation { mut plan, columns, order: mut input_order } = self.bind_from(&select.from, outer)?;
         let namespace = &outer.create_inner(&columns);
         if let Some(condition) = &select.selection {
             plan = self.bind_where(plan, self.resolve(condition, namespace)?)?;
@@ -44,12 +44,20 @@ impl Binder<'_> {
             Some(Distinct::On(keys)) => keys.iter().map(add_key).collect::<Result<Vec<_>>>()?,
             _ => Vec::new(),
         };
-        plan = self.bind_grouping(plan, select, &labels, &mut values, namespace)?;
-        plan = self.bind_windows(plan, &mut values)?;
+        plan = self.bind_grouping(plan, select, &labels, &mut values, &input_order, namespace)?;
+        if !input_order.iter().all(|key| has_all_columns(plan.schema(), &key.expr)) {
+            input_order.clear();
+        }
+        plan = self.bind_windows(plan, &mut values, &input_order)?;
         self.join_subqueries(std::slice::from_mut(&mut plan), &mut values)?;
         let mut values = self.bind_all(values, &Scope { schema: plan.schema() })?;
         if order.is_empty() && matches!(select.distinct, None | Some(Distinct::All)) {
-            return Ok(Selection { plan, outputs: values, labels });
+            return Ok(Selection {
+                plan: self.create_sort(plan, input_order.clone())?,
+                outputs: values,
+                labels,
+                order: input_order,
+            });
         }
         // A literal that is not a key stays, since a set operation can still decide its type.
         let is_key = |index| {
@@ -85,14 +93,14 @@ impl Binder<'_> {
                 plan = self.select_first_rows(
                     plan,
                     keys,
-                    sort_keys.split_off(prefix_length),
+                    [sort_keys.split_off(prefix_length), input_order].concat(),
                     &mut values[..labels.len()],
                 )?;
             }
             _ => {}
         }
         values.truncate(labels.len());
-        Ok(Selection { plan: self.create_sort(plan, sort_keys)?, outputs: values, labels })
+        Ok(Selection { plan: self.create_sort(plan, sort_keys.clone())?, outputs: values, labels, order: sort_keys })
     }
 
     /// Also for HAVING.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use datafusion::catalog::{TableFunctionArgs, TableProvider};
 use datafusion::common::TableReference;
 use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, SortExpr, lit};
 use datafusion::sql::sqlparser::ast::{
     Cte, Ident, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor, TableFunctionArgs as Arguments,
     TableWithJoins,
@@ -17,7 +17,7 @@ use super::names::{
 };
 use super::{Binder, Scope, Selection, Table};
 use crate::engine::INFORMATION_SCHEMA;
-use crate::engine::operators::{create_filter, create_join, create_projection, list_columns};
+use crate::engine::operators::{create_filter, create_join, create_projection, list_columns, remove_duplicates};
 use crate::engine::syntax::{SERIES_FUNCTION, parse_series_bounds};
 use crate::error::{ErrorKind, Result};
 use crate::functions::{SqlType, refuse};
@@ -25,13 +25,19 @@ use crate::functions::{SqlType, refuse};
 pub struct Relation {
     pub plan: LogicalPlan,
     pub columns: Vec<NamedColumn>,
+    /// See [`Selection::order`].
+    pub order: Vec<SortExpr>,
 }
 
 impl Binder<'_> {
     pub(super) fn bind_from(&self, tables: &[TableWithJoins], outer: &Namespace<'_>) -> Result<Relation> {
         let Some((first_table, other_tables)) = tables.split_first() else {
             self.count_table()?;
-            return Ok(Relation { plan: LogicalPlanBuilder::empty(true).build()?, columns: Vec::new() });
+            return Ok(Relation {
+                plan: LogicalPlanBuilder::empty(true).build()?,
+                columns: Vec::new(),
+                order: Vec::new(),
+            });
         };
         other_tables.iter().try_fold(self.bind_joins(first_table, outer)?, |left, table| {
             self.bind_join(left, self.bind_joins(table, outer)?, JoinType::Inner, &JoinConstraint::None, outer)
@@ -86,7 +92,7 @@ impl Binder<'_> {
                 }
                 let key = self.check_key(left_key.to_expression(), &Scope { schema: left.plan.schema() })?;
                 terms.push(key.eq(right_key.to_expression()));
-                columns.push(NamedColumn { table: None, ..left_key });
+                columns.push(NamedColumn { table: None, is_stored: false, ..left_key });
             }
         }
         columns.extend(left.columns.into_iter().chain(right.columns));
@@ -103,10 +109,11 @@ impl Binder<'_> {
         let mut plan = LogicalPlan::Join(create_join(left, right, join_type, terms)?);
         let condition =
             condition.map(|condition| self.bind_predicate(std::slice::from_mut(&mut plan), condition)).transpose()?;
-        Ok(Relation { plan: create_filter(plan, condition)?, columns })
+        Ok(Relation { plan: create_filter(plan, condition)?, columns, order: Vec::new() })
     }
 
     fn bind_table(&self, table: &TableFactor, outer: &Namespace<'_>) -> Result<Relation> {
+        let mut is_stored = false;
         let (selection, name, alias) = match table {
             TableFactor::NestedJoin { table_with_joins, .. } => return self.bind_joins(table_with_joins, outer),
             TableFactor::Derived { subquery, alias, .. } => (self.bind_query(subquery, outer)?, None, alias),
@@ -127,7 +134,10 @@ impl Binder<'_> {
                             _ => name,
                         };
                         match self.tables.get(key).ok_or_else(|| create_missing_table_error(key))? {
-                            Table::Provider(table) => self.create_scan(name, table)?,
+                            Table::Provider(table) => {
+                                is_stored = true;
+                                self.create_scan(name, table)?
+                            }
                             Table::View(query) => self.bind_query(query, &Namespace::default())?,
                         }
                     }
@@ -145,15 +155,17 @@ impl Binder<'_> {
         // Each output gets a column of its own, since ROLLUP can set one of two equal ones to NULL.
         let outputs = self.resolve_outputs(&selection)?.into_iter().zip(&selection.labels);
         let outputs = outputs.map(|(value, label)| value.alias(self.names.create_column(&label.name).name)).collect();
-        let plan = create_projection(selection.plan, outputs)?;
+        let sort_columns = remove_duplicates(selection.order.iter().map(|key| key.expr.clone()));
+        let plan = create_projection(selection.plan, [outputs, sort_columns].concat())?;
         let columns = selection.labels.into_iter().zip(plan.schema().fields());
         let columns = columns.map(|(label, field)| NamedColumn {
             table: table.clone(),
             label,
             field: field.clone(),
             is_merged: false,
+            is_stored,
         });
-        Ok(Relation { columns: columns.collect(), plan })
+        Ok(Relation { columns: columns.collect(), plan, order: selection.order })
     }
 
     /// Each use has a plan of its own.
@@ -166,7 +178,7 @@ impl Binder<'_> {
             LogicalPlanBuilder::scan(TableReference::bare(name), provider_as_source(table.clone()), None)?.build()?;
         let labels = plan.schema().fields().iter().map(|field| Label::new(field.name())).collect();
         let outputs = self.bind_all(list_columns(&plan), &Scope { schema: plan.schema() })?;
-        Ok(Selection { outputs, labels, plan })
+        Ok(Selection { outputs, labels, plan, order: Vec::new() })
     }
 
     /// DataFusion's series is always of `bigint`.
@@ -178,7 +190,7 @@ impl Binder<'_> {
         let is_integer = bounds.iter().all(|bound| i32::try_from(*bound).is_ok());
         let sql_type = if is_integer { SqlType::Integer } else { SqlType::Bigint };
         let outputs: Vec<Expr> = vec![self.cast(outputs.remove(0), sql_type, &Scope { schema: plan.schema() })?];
-        Ok(Selection { plan, outputs, labels: vec![Label::new(column_name)] })
+        Ok(Selection { plan, outputs, labels: vec![Label::new(column_name)], order: Vec::new() })
     }
 }
 

@@ -47,8 +47,8 @@ pub fn push_terms(plan: LogicalPlan, terms: Vec<Expr>, names: &ColumnNames) -> R
                 matches!(call.clone().unalias(), Expr::WindowFunction(call) if uses_only(&call.params.partition_by, term))
             })
         }),
-        // The branches of a union have its column names.
-        LogicalPlan::Union(_) => (terms, Vec::new()),
+        // The branches of a union have its column names. A sort has no limit of its own yet.
+        LogicalPlan::Union(_) | LogicalPlan::Sort(_) => (terms, Vec::new()),
         _ => (Vec::new(), terms),
     };
     let plan = plan.map_children(|input| Ok(Transformed::yes(push_terms(input, pushed_terms.clone(), names)?)))?;

@@ -44,6 +44,16 @@ pub fn short_circuit(condition: Expr) -> Expr {
             let operands = split_binary_owned(condition, operator).into_iter().map(short_circuit).collect();
             chain_operands(operands, operator).expect("it has two operands")
         }
+        Expr::Not(operand) => match *operand {
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
+                short_circuit(Expr::Not(left).or(Expr::Not(right)))
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+                short_circuit(Expr::Not(left).and(Expr::Not(right)))
+            }
+            Expr::Not(operand) => short_circuit(*operand),
+            operand => Expr::Not(Box::new(operand)),
+        },
         condition => condition,
     }
 }

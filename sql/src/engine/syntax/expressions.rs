@@ -238,14 +238,7 @@ fn rewrite_call(call: Function) -> Expr {
                 FunctionArg::Unnamed(FunctionArgExpr::Expr(operand)) => Some(operand),
                 _ => None,
             });
-            let name = match name {
-                "mod" => "%",
-                "ceiling" => "ceil",
-                "char_length" => "length",
-                "date" => "::date",
-                name => name,
-            };
-            create_call(name, arguments)
+            create_call(if name == "date" { "::date" } else { name }, arguments)
         }
     }
 }
