@@ -212,10 +212,10 @@ async fn negotiate_with_node(is_peer: bool, is_old_node: bool) -> (u32, Vec<u32>
 
 #[tokio::test]
 async fn both_sides_use_the_highest_common_version() {
-    assert_eq!(negotiate_with_node(false, false).await, (4, vec![4]));
-    assert_eq!(negotiate_with_node(true, false).await, (5, vec![5]));
-    assert_eq!(negotiate_with_node(false, true).await, (3, vec![4, 3]));
-    assert_eq!(negotiate_with_node(true, true).await, (4, vec![5, 4]));
+    assert_eq!(negotiate_with_node(false, false).await, (5, vec![5]));
+    assert_eq!(negotiate_with_node(true, false).await, (6, vec![6]));
+    assert_eq!(negotiate_with_node(false, true).await, (3, vec![5, 3]));
+    assert_eq!(negotiate_with_node(true, true).await, (4, vec![6, 4]));
 }
 
 #[tokio::test]
