@@ -95,7 +95,7 @@ async def test_checkout_racing_expiry_and_another_hold_has_one_winner(
         await short_ttl_box_office.hold_seats(hold)
         await asyncio.sleep(delay_seconds)
         competing_outcome, checkout_outcome = await asyncio.gather(
-            get_outcome(box_office.hold_seats(create_hold("competitor", seat))),
+            get_outcome(box_office.hold_seats(create_hold(f"competitor-{seat}", seat))),
             get_outcome(box_office.check_out(create_hold_request(hold))),
         )
         await asyncio.sleep(2 * SHORT_TTL_SECONDS)
@@ -180,18 +180,72 @@ async def test_general_admission_sells_exactly_its_capacity(box_office: BoxOffic
     assert list(map(len, orders)) == [int(outcome == "committed") for outcome in outcomes]
 
 
-async def test_customer_limit_counts_seats_and_general_admission(box_office: BoxOffice) -> None:
-    purchases = [create_purchase("buyer", 2) for _ in range(10)]
-    outcomes = await asyncio.gather(*(get_outcome(box_office.buy_general_admission(item)) for item in purchases))
+async def test_customer_limit_counts_seats_and_general_admission(
+    database: slotdb.AsyncDatabase, box_office: BoxOffice
+) -> None:
+    # Separate instances share no lock, so only the transaction's ceiling can enforce the limit.
+    purchases = [
+        BoxOffice(database, box_office.event).buy_general_admission(create_purchase("buyer", 2)) for _ in range(10)
+    ]
+    outcomes = await asyncio.gather(*map(get_outcome, purchases))
     assert sorted(outcomes) == ["committed"] * 3 + ["limit_exceeded"] * 7
 
     hold = create_hold("buyer", "A1")
-    await box_office.hold_seats(hold)
+    await BoxOffice(database, replace(box_office.event, customer_ticket_limit=7)).hold_seats(hold)
     assert await get_outcome(box_office.check_out(create_hold_request(hold))) == "limit_exceeded"
     oversized_hold = create_hold("other", *(f"B{number}" for number in range(1, 8)))
     assert await get_outcome(box_office.hold_seats(oversized_hold)) == "limit_exceeded"
     assert await get_seat_states(box_office) == {"A1": "held"}
     assert (await anext(box_office.watch_seat_map()))["general_admission_sold_count"] == 6
+
+
+async def test_hold_counts_earlier_purchases(box_office: BoxOffice) -> None:
+    await box_office.buy_general_admission(create_purchase("buyer", 2))
+    seats = ["A1", "A2", "A3", "A4", "A5"]
+    assert await get_outcome(box_office.hold_seats(create_hold("buyer", *seats))) == "limit_exceeded"
+    assert await get_outcome(box_office.hold_best_seats(create_purchase("buyer", 5))) == "limit_exceeded"
+    assert await get_seat_states(box_office) == {}
+    hold = create_hold("buyer", *seats[:4])
+    await box_office.hold_seats(hold)
+    assert await get_outcome(box_office.check_out(create_hold_request(hold))) == "committed"
+
+
+async def test_purchase_counts_held_seats_until_their_release(box_office: BoxOffice) -> None:
+    hold = create_hold("buyer", "A1", "A2", "A3", "A4", "A5")
+    await box_office.hold_seats(hold)
+    with pytest.raises(RejectedError, match="including the 5 that you hold"):
+        await box_office.buy_general_admission(create_purchase("buyer", 2))
+    await box_office.release_hold(create_hold_request(hold))
+    assert await get_outcome(box_office.buy_general_admission(create_purchase("buyer", 2))) == "committed"
+
+
+async def test_concurrent_holds_of_one_customer_can_all_be_bought(box_office: BoxOffice) -> None:
+    holds = [create_hold("buyer", f"A{number}", f"B{number}") for number in range(1, 11)]
+    outcomes = await asyncio.gather(*(get_outcome(box_office.hold_seats(hold)) for hold in holds))
+    assert sorted(outcomes) == ["committed"] * 3 + ["limit_exceeded"] * 7
+    for hold, outcome in zip(holds, outcomes, strict=True):
+        if outcome == "committed":
+            await box_office.check_out(create_hold_request(hold))
+
+
+async def test_retries_at_the_limit_keep_their_outcomes(box_office: BoxOffice) -> None:
+    request, rejected_purchase = create_purchase("buyer", 6), create_purchase("buyer", 1)
+    hold = await box_office.hold_best_seats(request)
+    assert await box_office.hold_best_seats(request) == hold
+    assert await get_outcome(box_office.buy_general_admission(rejected_purchase)) == "limit_exceeded"
+    await box_office.release_hold(
+        HeldSeatsRequest(request_id=create_request_id(), customer="buyer", seats=hold.seats, hold_id=hold.hold_id)
+    )
+    assert await get_outcome(box_office.buy_general_admission(rejected_purchase)) == "aborted"
+    assert await box_office.list_orders("buyer") == []
+
+
+async def test_rejection_names_the_customers_own_hold(box_office: BoxOffice) -> None:
+    await box_office.hold_seats(create_hold("buyer", "A1"))
+    with pytest.raises(RejectedError, match="You already hold seat A1"):
+        await box_office.hold_seats(create_hold("buyer", "A1"))
+    with pytest.raises(RejectedError, match="Seat A1 is taken"):
+        await box_office.hold_seats(create_hold("other", "A1"))
 
 
 async def test_seat_map_fails_when_the_cluster_stops(tmp_path: Path) -> None:
@@ -203,3 +257,21 @@ async def test_seat_map_fails_when_the_cluster_stops(tmp_path: Path) -> None:
     async with database:
         with pytest.raises(slotdb.RefusedError):
             await anext(updates)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each server process counts holds under its own lock")
+async def test_known_issue_simultaneous_holds_on_two_servers_exceed_the_limit(
+    database: slotdb.AsyncDatabase, box_office: BoxOffice, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    servers = [box_office, BoxOffice(database, box_office.event)]
+    barrier, commit = asyncio.Barrier(len(servers)), slotdb.AsyncTransactionBuilder.commit
+
+    async def commit_together(builder: slotdb.AsyncTransactionBuilder) -> slotdb.Verdict:
+        await barrier.wait()
+        return await commit(builder)
+
+    monkeypatch.setattr(slotdb.AsyncTransactionBuilder, "commit", commit_together)
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        holds = [server.hold_best_seats(create_purchase("buyer", 4)) for server in servers]
+        outcomes = await asyncio.gather(*map(get_outcome, holds))
+    assert sorted(outcomes) == ["committed", "limit_exceeded"]

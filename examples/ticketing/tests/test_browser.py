@@ -164,3 +164,24 @@ async def test_many_tabs_do_not_block_an_action(open_page: OpenPage) -> None:
         await expect(tab.locator("#connection")).to_have_text("Live")
     await page.bring_to_front()
     await hold_seats(page, "A1")
+
+
+async def test_invalid_quantities_are_explained(open_page: OpenPage) -> None:
+    for label, button_name, quantity in [("Quantity", "Buy", "1.5"), ("Adjacent seats", "Best available", "")]:
+        page = await open_page("buyer")
+        await page.get_by_label(label).fill(quantity)
+        await get_button(page, button_name).click()
+        await expect_message(page, "The quantity must be a whole number from 1 to 6.")
+    await save_screenshot(page, "invalid-quantity")
+
+
+async def test_hold_above_the_remaining_limit_is_refused(open_page: OpenPage) -> None:
+    page = await open_page("buyer")
+    await page.get_by_label("Quantity").fill("2")
+    await get_button(page, "Buy").click()
+    await expect_message(page, "Bought 2 general admission.")
+    for name in ("A1", "A2", "A3", "A4", "A5", "Hold seats"):
+        await get_button(page, name).click()
+    await expect_message(page, "The limit is 6 tickets per customer.")
+    await expect_seat_state(page, "A1", "free")
+    await save_screenshot(page, "limit")

@@ -7,12 +7,12 @@ from contextlib import AbstractContextManager
 from dataclasses import replace
 
 from conftest import run_server
-from pages import OpenPage, Stream, expect_message, expect_seat_state, get_button, hold_seats
+from pages import OpenPage, Stream, expect_message, expect_seat_state, get_button, hold_seats, save_screenshot
 from playwright.async_api import Page, Route, expect
 
 import slotdb
 from ticketing.box_office import BoxOffice
-from ticketing.model import HeldSeatsRequest
+from ticketing.model import HeldSeatsRequest, SeatsRequest
 
 
 async def enter_name(page: Page, customer: str) -> None:
@@ -123,3 +123,43 @@ async def test_restart_with_another_event_shows_that_event_and_buys_nothing(open
             await expect(tab.locator("#orders-heading")).to_have_text("Orders of buyer")
             await expect(tab.get_by_role("listitem")).to_have_count(0)
         await expect(page.get_by_role("status")).to_contain_text("another event")
+
+
+async def test_selected_seat_held_in_another_window_is_reported_as_own(open_page: OpenPage) -> None:
+    page, other_window = await open_page("buyer"), await open_page("Buyer")
+    await get_button(page, "B2").click()
+    await hold_seats(other_window, "B2")
+    await expect_message(page, "You already hold B2.")
+    await expect_seat_state(page, "B2", "own")
+    await save_screenshot(page, "own-hold")
+
+
+async def test_selected_seats_taken_during_a_disconnection_are_attributed(
+    open_page: OpenPage, box_office: BoxOffice
+) -> None:
+    page, stream = await open_page("buyer"), Stream()
+    await stream.intercept(page)
+    for seat in ("B1", "B2"):
+        await get_button(page, seat).click()
+    stream.is_cut = True
+    await box_office.hold_seats(SeatsRequest(request_id="1", customer="buyer", seats=["B1"]))
+    await box_office.check_out(HeldSeatsRequest(request_id="2", customer="buyer", seats=["B1"], hold_id="1"))
+    await box_office.hold_seats(SeatsRequest(request_id="3", customer="other", seats=["B2"]))
+    await expect(page.locator("#connection")).to_have_text("Reconnecting")
+    stream.is_cut = False
+    await expect_message(page, "You already bought B1. Someone else took B2. Choose your seats again.")
+
+
+async def test_every_hold_of_the_customer_is_shown_as_own(open_page: OpenPage, box_office: BoxOffice) -> None:
+    page = await open_page("buyer")
+    await hold_seats(page, "A1")
+    await box_office.hold_seats(SeatsRequest(request_id="1", customer="buyer", seats=["B1"]))
+    for seat in ("B1", "A1"):
+        await expect_seat_state(page, seat, "own")
+
+
+async def test_lost_seat_is_not_attributed_without_a_name(open_page: OpenPage, box_office: BoxOffice) -> None:
+    page = await open_page("")
+    await get_button(page, "B2").click()
+    await box_office.hold_seats(SeatsRequest(request_id="1", customer="buyer", seats=["B2"]))
+    await expect_message(page, "No longer available: B2.")

@@ -12,6 +12,8 @@ from ticketing.server import MAX_BODY_BYTES, create_application
 
 Client = TestClient[web.Request, web.Application]
 HOLD = {"request_id": "secret-id", "customer": "buyer", "seats": ["A1"]}
+SEATS_MESSAGE = "Choose 1 to 6 different seats of the seat map."
+NAME_MESSAGE = "Enter a name of 1 to 80 characters that is not blank."
 
 
 @pytest.fixture
@@ -23,29 +25,32 @@ async def client(box_office: BoxOffice) -> AsyncIterator[Client]:
 @pytest.mark.parametrize(
     ("fields", "expected_message"),
     [
-        ({"seats": []}, "seats: "),
-        ({"seats": ["A1", "A1"]}, "duplicate"),
-        ({"seats": ["A1", "Z9"]}, "Z9"),
-        ({"customer": ""}, "customer: "),
-        ({"customer": " \u200b"}, "blank"),
-        ({"customer": "x" * 81}, "customer: "),
-        ({"customer": "\ud800"}, "body: "),
-        ({"request_id": None}, "request_id: "),
+        ({"seats": []}, SEATS_MESSAGE),
+        ({"seats": ["A1", "A1"]}, SEATS_MESSAGE),
+        ({"seats": ["A1", 2]}, SEATS_MESSAGE),
+        ({"seats": ["A1", "Z9"]}, "seats has unknown values: Z9"),
+        ({"customer": ""}, NAME_MESSAGE),
+        ({"customer": " \u200b"}, NAME_MESSAGE),
+        ({"customer": "x" * 81}, NAME_MESSAGE),
+        ({"customer": "\ufdfa" * 80}, NAME_MESSAGE),  # Normalization expands each character to 18.
+        ({"customer": "\ud800"}, "The request must be a JSON object with valid Unicode text."),
+        ({"request_id": None}, "request_id must have 1 to 64 ASCII letters, digits or hyphens."),
+        ({"quantity": 1}, "The request has the unknown field quantity."),
     ],
 )
 async def test_invalid_hold_is_refused(client: Client, fields: dict[str, object], expected_message: str) -> None:
     response = await client.post("/api/hold", json={**HOLD, **fields})
     assert response.status == 400
-    assert expected_message in (await response.json())["message"]
+    assert (await response.json())["message"] == expected_message
     assert (await client.post("/api/hold", json=HOLD)).status == 200
 
 
-@pytest.mark.parametrize("quantity", [0, -1, 1.5, True, 2**63])
-async def test_invalid_quantity_is_refused(client: Client, quantity: float) -> None:
+@pytest.mark.parametrize("quantity", [0, -1, 1.5, None, True, 2**63])
+async def test_invalid_quantity_is_refused(client: Client, quantity: float | None) -> None:
     body = {"request_id": "1", "customer": "buyer", "quantity": quantity}
     response = await client.post("/api/general-admission", json=body)
     assert response.status == 400
-    assert (await response.json())["message"].startswith("quantity: ")
+    assert (await response.json())["message"] == "The quantity must be a whole number from 1 to 6."
 
 
 async def test_cross_site_and_oversized_requests_are_refused(client: Client) -> None:

@@ -7,14 +7,17 @@ inventory  (event, "general_admission")   {sold_count}, at most the capacity
 customers  (event, customer)              {ticket_count}, at most the limit
 orders     (event, order id)              {event, customer, seats, general_admission_count}
 
-A seat that is not in inventory is free. Holds do not count towards the limit, since expiry cannot decrement a counter.
+A seat that is not in inventory is free. Holds are not in ticket_count, since expiry cannot decrement a counter, so
+they are counted before each transaction that adds tickets.
 """
 
+import asyncio
 import hashlib
 import time
 from collections.abc import AsyncGenerator, Iterable
 from dataclasses import dataclass
 from typing import Any, Literal, NotRequired, TypedDict
+from weakref import WeakValueDictionary
 
 import slotdb
 
@@ -66,6 +69,7 @@ class BoxOffice:
         self._database = database
         self._inventory = database.view("inventory", prefix=event.event_id)
         self._seat_keys = {format_seat(key): key for key in event.list_seat_keys()}
+        self._customer_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def create_schema(self) -> None:
         for table in ("seats", "inventory", "customers", "orders"):
@@ -78,16 +82,16 @@ class BoxOffice:
 
     async def hold_seats(self, request: SeatsRequest) -> Hold:
         """Holds all the seats or none."""
-        value = self._create_hold_value(request, len(request.seats))
+        value = self._create_hold_value(request)
         transaction = self._begin_transaction(request)
         for key in self._get_seat_keys(request):
             transaction.create("inventory", key, value, ttl=self.event.hold_ttl_seconds)
-        await self._commit_transaction(transaction)
+        await self._commit_within_limit(transaction, request, len(request.seats))
         return Hold(request.request_id, value["hold_digest"], request.seats)
 
     async def hold_best_seats(self, request: QuantityRequest) -> Hold:
         """Holds the first adjacent free seats, from the stage. Concurrent buyers get different ones."""
-        value = self._create_hold_value(request, request.quantity)
+        value = self._create_hold_value(request)
         transaction = self._begin_transaction(request).allocate(
             "inventory",
             value,
@@ -97,7 +101,7 @@ class BoxOffice:
             adjacent=True,
             ttl=self.event.hold_ttl_seconds,
         )
-        verdict = await self._commit_transaction(transaction)
+        verdict = await self._commit_within_limit(transaction, request, request.quantity)
         keys = verdict.allocated_keys
         if keys is None:
             # A restore or a purge has removed the results of a repeated request, so its rows name the seats.
@@ -124,7 +128,11 @@ class BoxOffice:
         for key in self._get_seat_keys(request):
             # A put without a TTL removes the expiry. A sold row has no hold_digest, so it cannot be released.
             transaction.put("inventory", key, {"state": "sold"})
-        return await self._commit_order(transaction, request.customer, Order(request.request_id, request.seats, 0))
+        order = Order(request.request_id, request.seats, 0)
+        self._add_order(transaction, request.customer, order)
+        async with self._get_customer_lock(request.customer):
+            await self._commit_transaction(transaction)
+        return order
 
     async def buy_general_admission(self, request: QuantityRequest) -> Order:
         transaction = self._begin_transaction(request).increment(
@@ -134,7 +142,10 @@ class BoxOffice:
             request.quantity,
             ceiling=self.event.general_admission_capacity,
         )
-        return await self._commit_order(transaction, request.customer, Order(request.request_id, [], request.quantity))
+        order = Order(request.request_id, [], request.quantity)
+        self._add_order(transaction, request.customer, order)
+        await self._commit_within_limit(transaction, request, request.quantity)
+        return order
 
     async def list_orders(self, customer: str) -> list[Order]:
         page = await self._database.scan("orders", index="by_customer", prefix=(self.event.event_id, customer))
@@ -165,9 +176,7 @@ class BoxOffice:
                 await self._database.get("inventory", (self.event.event_id, GENERAL_ADMISSION))
             yield create_seat_map_update(change_set.changes if change_set else [])
 
-    def _create_hold_value(self, request: WriteRequest, seat_count: int) -> dict[str, str]:
-        if seat_count > self.event.customer_ticket_limit:
-            raise self._create_limit_error()
+    def _create_hold_value(self, request: WriteRequest) -> dict[str, str]:
         hold_id, hold_digest = request.request_id, compute_hold_digest(request.request_id)
         return {"state": "held", "hold_id": hold_id, "hold_digest": hold_digest, "customer": request.customer}
 
@@ -180,14 +189,21 @@ class BoxOffice:
         return transaction
 
     def _begin_transaction(self, request: WriteRequest) -> slotdb.AsyncTransactionBuilder:
-        return self._database.transaction(idempotency_key=f"{self.event.event_id}/{request.request_id}")
+        return self._database.transaction(idempotency_key=self._get_idempotency_key(request))
+
+    def _get_idempotency_key(self, request: WriteRequest) -> str:
+        return f"{self.event.event_id}/{request.request_id}"
+
+    def _get_customer_lock(self, customer: str) -> asyncio.Lock:
+        """Serializes the writes of this process that raise the customer's count of held or bought tickets."""
+        return self._customer_locks.setdefault(customer, asyncio.Lock())
 
     def _get_seat_keys(self, request: SeatsRequest) -> list[tuple[str, str, int]]:
         if unknown_seats := set(request.seats) - self._seat_keys.keys():
             raise UnknownSeatError(f"seats has unknown values: {', '.join(sorted(unknown_seats))}")
         return [self._seat_keys[seat] for seat in request.seats]
 
-    async def _commit_order(self, transaction: slotdb.AsyncTransactionBuilder, customer: str, order: Order) -> Order:
+    def _add_order(self, transaction: slotdb.AsyncTransactionBuilder, customer: str, order: Order) -> None:
         event_id, limit = self.event.event_id, self.event.customer_ticket_limit
         ticket_count = len(order.seats) + order.general_admission_count
         value = {
@@ -198,10 +214,28 @@ class BoxOffice:
         }
         transaction.increment("customers", (event_id, customer), "ticket_count", ticket_count, ceiling=limit)
         transaction.create("orders", (event_id, order.order_id), value)
-        await self._commit_transaction(transaction)
-        return order
 
-    async def _commit_transaction(self, transaction: slotdb.AsyncTransactionBuilder) -> slotdb.Verdict:
+    async def _commit_within_limit(
+        self, transaction: slotdb.AsyncTransactionBuilder, request: WriteRequest, added_count: int
+    ) -> slotdb.Verdict:
+        """Rejects the request if `added_count` and the customer's bought and held tickets exceed the limit."""
+        async with self._get_customer_lock(request.customer):
+            counter = await self._database.get("customers", (self.event.event_id, request.customer))
+            page = await self._database.scan("inventory", prefix=self.event.event_id)
+            bought_count = counter.value["ticket_count"] if counter else 0
+            held_count = sum(row.value.get("customer") == request.customer for row in page.rows)
+            if bought_count + held_count + added_count > self.event.customer_ticket_limit:
+                # The counts may include an earlier attempt of this request, and then the commit returns its verdict.
+                # Otherwise resolving aborts the key, so that an attempt in flight cannot commit after the rejection.
+                verdict = await self._database.resolve_key(self._get_idempotency_key(request))
+                if verdict.outcome == "aborted":
+                    raise self._create_limit_error(held_count)
+            return await self._commit_transaction(transaction, request.customer)
+
+    async def _commit_transaction(
+        self, transaction: slotdb.AsyncTransactionBuilder, customer: str | None = None
+    ) -> slotdb.Verdict:
+        """With `customer`, a rejection distinguishes that customer's own hold from other taken seats."""
         verdict = await transaction.commit()
         if verdict.committed:
             return verdict
@@ -214,14 +248,18 @@ class BoxOffice:
                 raise RejectedError("sold_out", "Too few general admission tickets remain.")
             case slotdb.FailedCheck(table="seats", reason="exhausted"):
                 raise RejectedError("no_adjacent_seats", "Too few adjacent seats remain.")
-            case slotdb.FailedCheck(table="inventory", reason="row_exists", key=key):
+            case slotdb.FailedCheck(table="inventory", reason="row_exists", key=key, row=row):
+                if customer and row and row.value.get("customer") == customer:
+                    raise RejectedError("seat_taken", f"You already hold seat {format_seat(key)}.")
                 raise RejectedError("seat_taken", f"Seat {format_seat(key)} is taken.")
             case slotdb.FailedCheck(table="inventory", key=key):
                 raise RejectedError("hold_lost", f"The hold on seat {format_seat(key)} is no longer active.")
         raise RuntimeError(f"unexpected verdict: {verdict}")
 
-    def _create_limit_error(self) -> RejectedError:
-        return RejectedError("limit_exceeded", f"The limit is {self.event.customer_ticket_limit} tickets per customer.")
+    def _create_limit_error(self, held_count: int = 0) -> RejectedError:
+        limit = self.event.customer_ticket_limit
+        suffix = f", including the {held_count} that you hold" if held_count else ""
+        return RejectedError("limit_exceeded", f"The limit is {limit} tickets per customer{suffix}.")
 
 
 def format_seat(key: tuple[object, ...]) -> str:

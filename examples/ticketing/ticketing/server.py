@@ -13,7 +13,7 @@ from pydantic import ValidationError
 import slotdb
 
 from .box_office import BoxOffice, RejectedError, UnknownSeatError
-from .model import CustomerRequest, HeldSeatsRequest, QuantityRequest, SeatsRequest
+from .model import CustomerRequest, HeldSeatsRequest, QuantityRequest, SeatsRequest, describe_validation_error
 
 STATIC_DIRECTORY = Path(__file__).parent / "static"
 MAX_BODY_BYTES = 16 * 1024
@@ -140,9 +140,8 @@ async def map_errors(request: web.Request, handler: Handler) -> web.StreamRespon
     except RejectedError as error:
         return create_error_response(409, error.reason, str(error))
     except ValidationError as error:
-        first_error = error.errors()[0]
-        field = ".".join(map(str, first_error["loc"])) or "body"
-        return create_error_response(400, "invalid_input", f"{field}: {first_error['msg']}")
+        message = describe_validation_error(error, request.app[BOX_OFFICE].event)
+        return create_error_response(400, "invalid_input", message)
     except (UnknownSeatError, slotdb.InvalidInputError) as error:
         return create_error_response(400, "invalid_input", str(error))
     except (slotdb.RefusedError, slotdb.OutcomeUnknownError) as error:

@@ -147,7 +147,7 @@ function announceChanges() {
   const lostSeats = [...selectedSeats].filter((seat) => takenSeats.has(seat));
   if (lostSeats.length > 0) {
     selectedSeats.clear();
-    showMessage(`Someone else took ${lostSeats.join(", ")}. Choose your seats again.`);
+    announceLostSeats(lostSeats);
   }
   if (watchedHold && hasEnded(watchedHold)) {
     showMessage(HOLD_END_MESSAGE);
@@ -160,9 +160,37 @@ function announceChanges() {
   if (order) showMessage(`Bought ${describeOrder(order)}.`);
 }
 
+/**
+ * The seat map names no customer, and `holds` and `orders` lag behind it, so this reads both lists again.
+ * @param {string[]} seats
+ */
+async function announceLostSeats(seats) {
+  const { customer } = session;
+  const initialMessage = `No longer available: ${seats.join(", ")}.`;
+  showMessage(initialMessage);
+  if (!customer) return;
+  // In this order, a concurrent checkout leaves its seats in at least one list.
+  /** @type {Hold[] | null} */
+  const ownHolds = await fetchCustomerList("holds");
+  /** @type {Order[] | null} */
+  const ownOrders = await fetchCustomerList("orders");
+  const isObsolete = customer !== session.customer || getElement("message").textContent !== initialMessage;
+  if (!ownHolds || !ownOrders || isObsolete) return;
+  const bought = seats.filter((seat) => ownOrders.some((order) => order.seats.includes(seat)));
+  const remaining = seats.filter((seat) => takenSeats.has(seat) && !bought.includes(seat));
+  const held = remaining.filter((seat) => ownHolds.some((hold) => hold.seats.includes(seat)));
+  const lost = remaining.filter((seat) => !held.includes(seat));
+  const sentences = [];
+  if (bought.length > 0) sentences.push(`You already bought ${bought.join(", ")}.`);
+  if (held.length > 0) sentences.push(`You already hold ${held.join(", ")}.`);
+  if (lost.length > 0) sentences.push(`Someone else took ${lost.join(", ")}.`);
+  if (ownHolds.length === 0) sentences.push("Choose your seats again.");
+  showMessage(sentences.join(" "));
+}
+
 function renderPage() {
   if (!session.write) announceChanges();
-  const ownSeats = listLiveSeats(findActiveHold());
+  const ownSeats = holds.flatMap(listLiveSeats);
   const hasHold = ownSeats.length > 0;
   for (const [seat, button] of seatButtons) {
     const freeState = selectedSeats.has(seat) ? "selected" : "free";
