@@ -6,7 +6,7 @@ Found by a tester, a model.
 
 **Cause.** The changes that waited for a coalescing interval were not counted. A page was counted by its keys and values, which are a small part of a small change's memory.
 
-**Fix.** A change set counts with its structures and allocations. A coalescing watch grows its reservation with each page, and sends its changes early if it cannot.
+**Fix.** A change set counts with its structures and allocations. A coalescing watch grows its reservation with each page, and sends its changes early once half of the budget is taken. When it could take the whole budget, 60 and 98 of 500 watches ended with an error in two runs. With half, none did in one run.
 
 **Not built.** Merging each page at once, which would save memory. The resume position comes from the first waiting change set, which the merge replaces.
 

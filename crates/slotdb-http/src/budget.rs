@@ -40,6 +40,13 @@ impl ByteBudget {
         self.reserve_all_bytes(reservation, size_bytes.saturating_sub(UNCOUNTED_BYTES))
     }
 
+    /// Like [`Self::reserve_bytes`], for a buffer that its holder can release instead. It returns `false` once under half
+    /// of this budget is free, so that the holder has the bytes to send it, and other requests keep theirs.
+    pub fn reserve_spare_bytes(&self, reservation: &mut Reservation, size_bytes: usize) -> bool {
+        let is_spare = self.semaphores.iter().all(|semaphore| semaphore.available_permits() >= self.limit_bytes / 2);
+        (is_spare || size_bytes <= UNCOUNTED_BYTES) && self.reserve_bytes(reservation, size_bytes).is_ok()
+    }
+
     /// Like [`Self::reserve_bytes`], for memory that the connection limit does not bound.
     pub fn reserve_all_bytes(&self, reservation: &mut Reservation, size_bytes: usize) -> Result<(), ApiError> {
         let reserved_bytes = reservation.0.first().map_or(0, OwnedSemaphorePermit::num_permits);
@@ -76,5 +83,18 @@ struct TrackedBuffer {
 impl AsRef<[u8]> for TrackedBuffer {
     fn as_ref(&self) -> &[u8] {
         &self.buffer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spare_bytes_end_at_half_of_the_budget() {
+        let (budget, mut reservation) = (ByteBudget::new(1000 << 10), Reservation::default());
+        let results = [600, 610, 1].map(|size_kib| budget.reserve_spare_bytes(&mut reservation, size_kib << 10));
+        assert_eq!(results, [true, false, true]);
+        assert!(budget.reserve_bytes(&mut reservation, 1000 << 10).is_ok());
     }
 }

@@ -101,7 +101,7 @@ async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> Ca
     let buffered_reservation = Arc::<Mutex<Reservation>>::default();
     let (caller, reservation) = (call.caller.clone(), buffered_reservation.clone());
     let reserve_bytes =
-        move |size_bytes| caller.response_budget.reserve_bytes(&mut reservation.lock(), size_bytes).is_ok();
+        move |size_bytes| caller.response_budget.reserve_spare_bytes(&mut reservation.lock(), size_bytes);
     let feed = Feed {
         context: call.context.clone(),
         caller: call.caller.clone(),
