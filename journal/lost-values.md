@@ -42,10 +42,10 @@ A tester, a model, found three ways in which the first version lost a value that
 | Case | Response |
 |---|---|
 | A sealed database writes no checkpoint, so a restore gave up values that a running node had | The writer stores its unflushed segments again if a listing lacks them. A listing shows no flipped bit |
-| A mirror marked values that its primary had, and no command showed it | The checkpoint records that, `mirror status` shows an error, and `verify` reports every lost row. Stopping the mirror's checkpoints instead would also stop them if both regions lost the segment |
-| A writer that is paused for 55 s has left the members, and returns to a marker | Open. Only a repair of the rows on its return, or an operator's confirmation of each loss, would close it |
+| A mirror marked values that its primary had, and no command showed it | The writer repairs the mirror's segment in the same way. If it cannot, the checkpoint records the loss, `mirror status` shows an error, `verify` names the rows, and `promote` needs `--accept-loss`. Stopping the mirror's checkpoints instead would also stop them if both regions lost the segment |
+| A writer that is paused for 55 s has left the members, and returns to a marker | Each node remembers the addresses of members. A former member is asked too, and no timeout ends while its port accepts connections. The kernel does that for a paused process, and refuses for a dead one |
 
 ## Not built
 
-The primary reads a synchronous mirror's copy of a segment, but does not search a mirror's log or tables. A `stale` read of the mirror's nodes returns such a value.
-A mirror's nodes have no access to the primary, so a segment that only the mirror's bucket loses gets markers there.
+- **Replacing a marker by a late copy.** Tables and the archive are immutable, so it would be a new write with a new version, and would not repair the history. A writer whose machine is silent for 45 s, or that the checkpointer has never known, therefore counts as dead.
+- **Reading a mirror's log or tables.** The primary reads only a synchronous mirror's copy of a segment. A `stale` read of the mirror's nodes returns any other value that it has.

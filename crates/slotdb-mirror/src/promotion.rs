@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use slotdb_checkpoint::{
-    CheckpointRecord, Engine, Newest, REPLAY_STEP_BYTES, StorageError, publish_record, read_newest,
+    CheckpointRecord, Engine, Newest, REPLAY_STEP_BYTES, StorageError, ValueLoss, publish_record, read_newest,
 };
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{DatabaseId, NodeId, Position};
@@ -104,6 +104,7 @@ where
             if record.cursor.get_role().mode == EpochMode::Async {
                 return self.read_promotion(&record).await;
             }
+            self.require_intact_values(&record).await?;
             let Some(Fork { cursor: fork, queue, last_reference_position, catalog, .. }) = &lossy_fork else {
                 match self.end_log(&record).await? {
                     Some(fork) if fork.cursor.get_role().mode == EpochMode::Async => {
@@ -149,6 +150,19 @@ where
         let promotion = read_witness_with_fork(self.mirror).await?.and_then(|witness| find_promotion(record, &witness));
         promotion
             .ok_or_else(|| StorageError::InvalidArgument("the prefix holds a database that is no mirror".to_owned()))
+    }
+
+    /// A promotion that has begun must finish, so only the first promoter refuses.
+    async fn require_intact_values(&self, record: &CheckpointRecord) -> Result<(), StorageError> {
+        if record.engine.value_loss != ValueLoss::MarkedByMirror || self.old_primary.is_some() {
+            return Ok(());
+        }
+        let witness = read_witness(self.third_bucket.unwrap_or(self.mirror)).await?;
+        if witness.is_none_or(|(witness, _)| witness.status != WitnessStatus::Attached) {
+            return Ok(());
+        }
+        let problem = "the mirror has lost values that its primary may still have; remove the mirror and add it again, or pass --accept-loss";
+        Err(StorageError::InvalidArgument(problem.to_owned()))
     }
 
     fn require_accepted_loss(&self) -> Result<&'a dyn OldPrimary, StorageError> {

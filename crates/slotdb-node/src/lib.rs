@@ -15,6 +15,7 @@ mod cpu_clock;
 mod descriptors;
 mod error;
 mod faults;
+mod former_writers;
 mod handle;
 mod identity;
 mod inputs;

@@ -11,7 +11,7 @@ use slotdb_format::stored::lease::RENEWAL_INTERVAL;
 use slotdb_format::stored::witness::{WitnessLocation, WitnessReading};
 use slotdb_format::wire::MirrorProgress;
 use slotdb_mirror::{BatchQueue, CopyTask, Promotion, check_witness, revoke_settings, run_copy};
-use slotdb_store::{ObjectClient, SegmentFetcher, start_threads};
+use slotdb_store::{ObjectClient, SegmentFetcher, SegmentRepair, start_threads};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::context::Context;
@@ -20,16 +20,20 @@ use crate::mirror_client::MirrorClient;
 
 /// The copy task keeps this multiple of the node's backlog, with which it shares the newest batches.
 const QUEUE_BACKLOG_FACTOR: usize = 2;
+/// Of the segments that a node keeps until the mirror's checkpoint has them. They share their memory with its own cache.
+const MAX_MIRRORED_BYTES: u64 = 256 << 20;
 
 pub struct MirrorTasks {
     segments: Arc<SegmentFetcher>,
     /// Dropping the guard ends the copy task.
     copy: Option<(BatchQueue, DropGuard)>,
+    /// The segments that this node has written to one mirror. Dropping the guard ends their repair.
+    mirrored: Option<(DatabaseId, Arc<SegmentFetcher>, DropGuard)>,
 }
 
 impl MirrorTasks {
     pub fn new(segments: Arc<SegmentFetcher>) -> Self {
-        Self { segments, copy: None }
+        Self { segments, copy: None, mirrored: None }
     }
 
     pub fn handle_output(&mut self, context: &Arc<Context>, output: MirrorOutput) {
@@ -63,12 +67,16 @@ impl MirrorTasks {
             MirrorOutput::Probe { sent_at } => self.get_queue().request_probe(sent_at),
             MirrorOutput::PutSegment { setting, operation_id, name, object } => {
                 let client = get_client(context, setting);
+                let mirrored = self.get_mirrored_segments(context, &client);
                 context.spawn_essential_task(runtime, "segment", async move {
                     // The read of the witness and the copy report why the mirror cannot be opened.
                     let response = match client.open_for_writes(WitnessLocation::Mirror).await {
-                        Ok(mirror) => mirror.bucket.put_segment(name, object).await,
+                        Ok(mirror) => mirror.bucket.put_segment(name, object.clone()).await,
                         Err(_) => StoreResponse::Failed,
                     };
+                    if response == StoreResponse::Done {
+                        mirrored.insert_segment(name, object);
+                    }
                     task_context.inputs.push_completion(Event::Input(Input::Store { operation_id, response }));
                 });
             }
@@ -104,6 +112,24 @@ impl MirrorTasks {
         }
     }
 
+    /// Starts their repair at the first call for a mirror.
+    fn get_mirrored_segments(&mut self, context: &Context, client: &Arc<MirrorClient>) -> Arc<SegmentFetcher> {
+        let mirror_id = client.get_mirror_id();
+        self.mirrored.take_if(|(other_id, ..)| *other_id != mirror_id);
+        let start_repair = || {
+            let (runtime, cancellation) = (&context.runtimes.background, CancellationToken::new());
+            let _runtime_guard = runtime.enter();
+            // It is only a cache, so it never reads this bucket.
+            let segments =
+                SegmentFetcher::new(Arc::new(ObjectClient::from_bucket(&context.options.bucket)), MAX_MIRRORED_BYTES);
+            let repair =
+                cancellation.clone().run_until_cancelled_owned(repair_mirror(client.clone(), segments.clone()));
+            context.spawn_task(runtime, async move { _ = repair.await });
+            (mirror_id, segments, cancellation.drop_guard())
+        };
+        self.mirrored.get_or_insert_with(start_repair).1.clone()
+    }
+
     fn get_queue(&self) -> &BatchQueue {
         &self.copy.as_ref().expect("a copy task runs").0
     }
@@ -118,6 +144,17 @@ fn get_client(context: &Context, setting: MirrorSetting) -> Arc<MirrorClient> {
         Arc::new(MirrorClient::new(setting, access, routes, context.runtimes.background.clone()))
     };
     client.get_or_insert_with(create_client).clone()
+}
+
+async fn repair_mirror(mirror: Arc<MirrorClient>, segments: Arc<SegmentFetcher>) {
+    // The mirror is open once a segment has landed in it.
+    while segments.get_cached_bytes() == 0 {
+        tokio::time::sleep(RENEWAL_INTERVAL).await;
+    }
+    if let Ok(opened) = mirror.open_for_writes(WitnessLocation::Mirror).await {
+        let (client, mirror_id) = (opened.client.clone(), Some(mirror.get_mirror_id()));
+        SegmentRepair { client, segments, mirror_id }.run_rounds().await
+    }
 }
 
 async fn promote_own_mirror(context: &Arc<Context>, client: &MirrorClient) -> Result<Promotion, String> {

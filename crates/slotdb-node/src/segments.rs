@@ -13,10 +13,11 @@ use slotdb_format::segment::SegmentName;
 use slotdb_format::store::StoreResponse;
 use slotdb_format::stored::witness::WitnessLocation;
 use slotdb_lsm::compaction::Spawner;
-use slotdb_store::{ObjectClient, SegmentFetcher, run_segment_repair, start_threads};
+use slotdb_store::{ObjectClient, SegmentFetcher, SegmentRepair, start_threads};
 
 use crate::NodeError;
 use crate::context::Context;
+use crate::former_writers::FormerWriters;
 use crate::inputs::Event;
 
 pub struct Segments {
@@ -33,19 +34,28 @@ impl Segments {
             read_from_writer(&*peer_client, name, range, |timeout| async move { tokio::time::sleep(timeout).await })
         }));
         let (peer_client, weak_context) = (context.peer_client.clone(), Arc::downgrade(&context));
+        let (writers, runtime) = (FormerWriters::new(peer_client.clone()), context.runtimes.background.clone());
+        context.spawn_task(&runtime, writers.clone().follow_members());
+        let request_timeout = context.options.bucket.get_request_timeout();
         fetcher.set_copy_search(Box::new(move |name, range| {
+            let former = runtime.spawn(writers.clone().read_copy(name, range.clone(), request_timeout));
+            let former = stream::once(former).filter_map(async |result| result.ok().flatten());
             let mirrored = stream::once(read_from_mirror(weak_context.clone(), name, range.clone()));
             let cached =
                 search_copies(&*peer_client, name, range, |timeout| async move { tokio::time::sleep(timeout).await });
-            stream::select(cached, mirrored.filter_map(async |copy| copy.map(Ok))).boxed()
+            stream::select(stream::select(cached, former), mirrored.filter_map(async |copy| copy.map(Ok))).boxed()
         }));
         Self { context, fetcher, threads: None }
     }
 
     pub fn start_job(&mut self, job: SegmentJob) {
         if self.threads.is_none() {
-            let (bucket, fetcher) = (self.context.options.bucket.clone(), self.fetcher.clone());
-            let repair = async move { run_segment_repair(ObjectClient::from_bucket(&bucket), fetcher).await };
+            let (bucket, segments) = (self.context.options.bucket.clone(), self.fetcher.clone());
+            let repair = async move {
+                SegmentRepair { client: ObjectClient::from_bucket(&bucket), segments, mirror_id: None }
+                    .run_rounds()
+                    .await
+            };
             self.context.spawn_task(&self.context.runtimes.background, repair);
         }
         let threads = match self.threads.take().map_or_else(|| start_threads("segment"), Ok) {

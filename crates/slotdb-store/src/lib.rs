@@ -31,7 +31,7 @@ pub use history::{HistoryScanner, LogScanner, recover_state};
 pub use jobs::JobService;
 pub use machine_clock::{read_monotonic_clock, read_wall_clock};
 pub use object_client::ObjectClient;
-pub use segment_repair::run_segment_repair;
+pub use segment_repair::SegmentRepair;
 pub use service::{CheckpointService, LogEnd};
 pub use sizes::estimate_sizes;
 pub use slotdb_checkpoint::{JobCounters, JobNetwork, JobWorker, SegmentFetcher, StorageError};

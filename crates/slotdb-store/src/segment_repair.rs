@@ -1,65 +1,90 @@
-//! Writes this node's segments again if the store has lost them and no checkpoint takes their values, as after a seal.
+//! Writes this node's segments again if a bucket has lost them and its checkpoints cannot take them from this node: those
+//! of a mirror, and of a sealed database.
 //!
 //! A name has one content, and a PUT may land at any time, so a repair changes no value.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
 use slotdb_checkpoint::{CheckpointBucket, SEGMENT_LOSS_TIMEOUT, SegmentFetcher, StorageError, read_newest};
 use slotdb_format::collections::HashMap;
-use slotdb_format::segment::{SEGMENT_DIRECTORY, SegmentName};
+use slotdb_format::ids::DatabaseId;
+use slotdb_format::log::EpochMode;
+use slotdb_format::segment::SEGMENT_DIRECTORY;
 use slotdb_format::store::PutCondition;
+use slotdb_format::time::Timestamp;
 
 use crate::ObjectClient;
 
-/// A segment is checked from the second round after its PUT on, which is before anyone gives it up.
-const ROUNDS_PER_LOSS_TIMEOUT: u32 = 3;
+const ROUNDS_PER_LOSS_TIMEOUT: usize = 9;
+/// The bucket is listed once in this many rounds without a new checkpoint, so that a working database makes no listing.
+const ROUNDS_PER_LISTING: usize = 3;
 
-/// Runs until it is dropped. It sends no request while `fetcher` has no segment that this node wrote before the last round.
-pub async fn run_segment_repair(client: ObjectClient, fetcher: Arc<SegmentFetcher>) {
-    let mut segments = Vec::new();
-    loop {
-        tokio::time::sleep(SEGMENT_LOSS_TIMEOUT / ROUNDS_PER_LOSS_TIMEOUT).await;
-        let mut old_segments = std::mem::replace(&mut segments, fetcher.list_own_segments());
-        old_segments.retain(|segment| segments.binary_search(segment).is_ok());
-        if let Err(error) = repair_segments(&client, &fetcher, old_segments).await {
-            tracing::debug!(%error, "cannot check this node's segments");
-        }
-    }
+pub struct SegmentRepair {
+    pub client: ObjectClient,
+    /// Has the segments that this node has written to the bucket of `client`.
+    pub segments: Arc<SegmentFetcher>,
+    /// Set if that is the bucket of a mirror. The repair then owns `segments`, and evicts them.
+    pub mirror_id: Option<DatabaseId>,
 }
 
-/// `segments` has the name and the size of each.
-async fn repair_segments(
-    client: &ObjectClient,
-    fetcher: &SegmentFetcher,
-    mut segments: Vec<(SegmentName, u64)>,
-) -> Result<(), StorageError> {
-    remove_flushed_segments(client, &mut segments).await?;
-    if segments.is_empty() {
-        return Ok(());
-    }
-    let objects = client.list_objects(SEGMENT_DIRECTORY, None).map_ok(|object| (object.path, object.byte_count));
-    let sizes: HashMap<_, _> = objects.try_collect().await?;
-    segments.retain(|(name, byte_count)| sizes.get(&name.to_string()) != Some(byte_count));
-    // A segment may have been collected before the listing.
-    remove_flushed_segments(client, &mut segments).await?;
-    for (name, byte_count) in segments {
-        if let Some(object) = fetcher.find_cached_range(name, 0..byte_count) {
-            client.put_object(&name.to_string(), object, PutCondition::Overwrite).await?;
-            tracing::warn!(segment = %name, "wrote a missing or truncated segment again");
+impl SegmentRepair {
+    /// Runs until it is dropped. It sends no request while it has no segment.
+    pub async fn run_rounds(self) {
+        let (mut checkpoint_time, mut stalled_count, mut newest_times) = (Timestamp(0), 0, VecDeque::new());
+        loop {
+            tokio::time::sleep(SEGMENT_LOSS_TIMEOUT / ROUNDS_PER_LOSS_TIMEOUT as u32).await;
+            let Some((newest, _)) = self.segments.list_own_segments().pop() else { continue };
+            let previous_time = checkpoint_time;
+            checkpoint_time = self.read_checkpoint_time().await.unwrap_or(previous_time);
+            stalled_count = if checkpoint_time == previous_time { stalled_count + 1 } else { 0 };
+            if stalled_count % ROUNDS_PER_LISTING == ROUNDS_PER_LISTING - 1
+                && let Err(error) = self.repair_segments(checkpoint_time).await
+            {
+                tracing::debug!(%error, "cannot check this node's segments");
+            }
+            // A mirror that has no node, or that was removed, publishes no checkpoint.
+            newest_times.push_back(newest.time.add_offset_ms(1));
+            let expiry_time =
+                (newest_times.len() > ROUNDS_PER_LOSS_TIMEOUT).then(|| newest_times.pop_front()).flatten();
+            if self.mirror_id.is_some() {
+                self.segments.evict_segments(checkpoint_time.max(expiry_time.unwrap_or_default()));
+            }
         }
     }
-    Ok(())
-}
 
-/// Keeps the segments that were written after the newest checkpoint.
-async fn remove_flushed_segments(
-    client: &ObjectClient,
-    segments: &mut Vec<(SegmentName, u64)>,
-) -> Result<(), StorageError> {
-    if !segments.is_empty() {
-        let checkpoint_time = read_newest(client).await?.record.cursor.head.time;
+    /// Checks the segments that were written after `checkpoint_time`.
+    async fn repair_segments(&self, checkpoint_time: Timestamp) -> Result<(), StorageError> {
+        let mut segments = self.segments.list_own_segments();
         segments.retain(|(name, _)| name.time >= checkpoint_time);
+        let Some((oldest, _)) = segments.first() else { return Ok(()) };
+        let start_after = format!("{SEGMENT_DIRECTORY}/{:020}", oldest.time.0);
+        let objects = self.client.list_objects(SEGMENT_DIRECTORY, Some(start_after));
+        let sizes: HashMap<_, _> = objects.map_ok(|object| (object.path, object.byte_count)).try_collect().await?;
+        // A segment may have been collected before the listing.
+        let checkpoint_time = self.read_checkpoint_time().await?;
+        segments.retain(|(name, byte_count)| {
+            name.time >= checkpoint_time && sizes.get(&name.to_string()) != Some(byte_count)
+        });
+        for (name, byte_count) in segments {
+            if let Some(object) = self.segments.find_cached_range(name, 0..byte_count) {
+                self.client.put_object(&name.to_string(), object, PutCondition::Overwrite).await?;
+                tracing::warn!(segment = %name, mirror = self.mirror_id.is_some(), "wrote a missing or truncated segment again");
+            }
+        }
+        Ok(())
     }
-    Ok(())
+
+    /// Fails if the prefix of a mirror has been emptied, reused or promoted.
+    async fn read_checkpoint_time(&self) -> Result<Timestamp, StorageError> {
+        let record = read_newest(&self.client).await?.record;
+        let is_copy = record.cursor.get_role().mode == EpochMode::Copy;
+        // The first checkpoint of a mirror may precede its setting.
+        let is_mirror = |id| is_copy && record.catalog.get_mirror().is_none_or(|setting| setting.mirror_id == id);
+        match self.mirror_id {
+            Some(id) if !is_mirror(id) => Err(StorageError::InvalidArgument(format!("the prefix is not mirror {id}"))),
+            _ => Ok(record.cursor.head.time),
+        }
+    }
 }

@@ -9,6 +9,7 @@ use slotdb::model::{Intent, Name, Operation};
 use slotdb_backup::{
     LogEntry, list_unfolded_inserts, promote_database, read_mirror_setting, read_promotion, scan_log, seal_database,
 };
+use slotdb_checkpoint::{ValueLoss, read_newest};
 use slotdb_format::log::DatabaseSeal;
 use slotdb_format::stored::witness::WitnessStatus;
 use slotdb_mirror::{Promotion, read_witness};
@@ -65,6 +66,10 @@ pub async fn run_promote(args: PromoteArgs, source: &Source, printer: &mut Print
     let deciding_witness = third_bucket.as_ref().unwrap_or(&source.client);
     let primary = PrimaryBucket::new(args.old_primary, source, &witness);
     let old_primary = args.accept_loss.then(|| primary.to_old_primary());
+    // The promotion itself reports a checkpoint that cannot be read.
+    let has_lost_values = read_newest(&source.client)
+        .await
+        .is_ok_and(|newest| newest.record.engine.value_loss == ValueLoss::MarkedByMirror);
     let result = promote_database((&source.client, third_bucket.as_ref()), witness.mirror_id, old_primary).await;
     let promotion @ Promotion { fork_position, start_position, fork_time } = match result {
         Ok(promotion) => promotion,
@@ -78,11 +83,12 @@ pub async fn run_promote(args: PromoteArgs, source: &Source, printer: &mut Print
     let database_id = witness.mirror_id.to_string();
     let result = json!({
         "database_id": database_id, "fork_position": fork_position, "fork_time_ms": fork_time, "start_position": start_position,
-        "is_lossless": promotion.is_lossless(),
+        "is_lossless": promotion.is_lossless() && !has_lost_values,
     });
     printer.print_item(&result, |_| {
         let time = fork_time.map(|time| format!(" of {}", format_time(time.0))).unwrap_or_default();
         let outcome = match promotion.is_lossless() {
+            true if has_lost_values => "except for the values that its bucket has lost; `slotdb verify` names their rows".to_owned(),
             true => "which are all that any client has seen".to_owned(),
             false => format!("and continues from position {start_position}"),
         };

@@ -27,19 +27,43 @@ fn stored_marker_fails_only_its_row_in_the_database_and_in_a_copy() {
     }
 }
 
-/// No node can tell a paused writer from a dead one.
+#[test]
+fn writer_that_is_paused_past_the_loss_timeout_saves_its_lost_segment() {
+    pause_writer_of_lost_segment(true);
+}
+
+/// A node that has never known the writer's address cannot tell that it is paused.
 #[test]
 #[should_panic(expected = "was lost with object")]
-fn known_issue_writer_that_is_paused_past_the_loss_timeout_saves_its_lost_segment() {
+fn known_issue_paused_writer_that_the_checkpointer_has_never_known_saves_its_lost_segment() {
+    pause_writer_of_lost_segment(false);
+}
+
+fn pause_writer_of_lost_segment(is_successor_running: bool) {
     let store = Store::start();
-    let arguments = ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", "600000", "--segments", "all"];
-    let writer = Server::start(&mut store.create_command(LIVE, &arguments));
+    let start_node = |layer_age_ms: &str| {
+        let arguments =
+            ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", layer_age_ms, "--segments", "all"];
+        Server::start(&mut store.create_command(LIVE, &arguments))
+    };
+    let writer = start_node("600000");
     run_client(&writer, &["create-table", "orders"]);
+    // Its layer is due only after the segment is lost.
+    let successor = is_successor_running.then(|| start_node("10000"));
+    if let Some(successor) = &successor {
+        let has_follower = |node: &Server| {
+            let lines = node.run_client(&["status", "--json"]).parse_lines();
+            let nodes = lines.first().and_then(|line| line["nodes"].as_array()).into_iter().flatten();
+            nodes.map(|node| &node["status"]["follower_count"]).any(|count| *count == 1)
+        };
+        wait_until("the nodes are linked", || has_follower(&writer) || has_follower(successor));
+        std::thread::sleep(std::time::Duration::from_secs(3));
+    }
     let position = put_row(&writer, &["orders", "1", "10"]);
     writer.send_signal(Signal::STOP);
     store.list_paths("segments").iter().for_each(|path| store.delete_object(path));
-    let successor = store.start_node(LIVE, "100");
-    std::thread::sleep(slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT * 4 / 3);
+    let successor = successor.unwrap_or_else(|| start_node("100"));
+    std::thread::sleep(slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT * 3 / 2);
     writer.send_signal(Signal::CONT);
     store.wait_for_checkpoint(&position);
     assert_eq!(scan_values(&successor, &["orders"]), json!([10]));

@@ -385,8 +385,22 @@ fn checkpoint_takes_a_lost_segment_from_a_synchronous_mirror() {
 }
 
 #[test]
-fn mirror_that_has_lost_values_continues_and_its_status_and_verification_say_so() {
+fn writer_stores_a_segment_again_that_only_the_mirror_has_lost() {
     let (regions, primary, position) = write_mirrored_segments();
+    delete_segments(&regions.west, MIRROR);
+    let mirror = regions.start_mirror_node();
+    wait_until("the mirror has a checkpoint", || {
+        get_status(&primary)["checkpoint_position"].as_u64() >= position.as_u64()
+    });
+    assert_eq!(scan_values(&mirror, &["seats", "--stale"]), json!([1, 2, 3]));
+}
+
+/// The primary's first node has ended, so no node has the segments in memory.
+#[test]
+fn mirror_that_has_lost_values_continues_and_its_status_verification_and_promotion_say_so() {
+    let (regions, primary, position) = write_mirrored_segments();
+    drop(primary);
+    let primary = regions.start_primary_node();
     delete_segments(&regions.west, MIRROR);
     let mirror = regions.start_mirror_node();
     std::thread::sleep(slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT);
@@ -397,6 +411,8 @@ fn mirror_that_has_lost_values_continues_and_its_status_and_verification_say_so(
     assert!(get_status(&primary)["error"].to_string().contains("has lost values"));
     mirror.run_client(&["get", "seats", "2", "--stale"]).expect_error("row (2) of table \"seats\" was lost");
     regions.west.run_command(MIRROR, &["verify"]).expect_exit_code(1);
+    regions.west.run_command(MIRROR, &["promote"]).expect_error("the mirror has lost values");
+    assert_eq!(regions.run_promote().expect_exit_code(0).parse_lines()[0]["is_lossless"], false);
 }
 
 #[test]
