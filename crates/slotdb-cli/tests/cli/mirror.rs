@@ -388,9 +388,24 @@ fn checkpoint_takes_a_lost_segment_from_a_synchronous_mirror() {
 fn writer_stores_a_segment_again_that_only_the_mirror_has_lost() {
     let (regions, primary, position) = write_mirrored_segments();
     delete_segments(&regions.west, MIRROR);
+    assert_mirrored_values(&regions, &primary, &position, Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "was lost with object")]
+fn known_issue_primary_repairs_a_segment_of_the_mirror_after_its_writer_has_ended() {
+    let (regions, primary, position) = write_mirrored_segments();
+    drop(primary);
+    delete_segments(&regions.west, MIRROR);
+    assert_mirrored_values(&regions, &regions.start_primary_node(), &position, slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT);
+}
+
+/// Starts a node of the mirror, and after `delay` waits for its checkpoint of `position`.
+fn assert_mirrored_values(regions: &Regions, primary: &Server, position: &Value, delay: Duration) {
     let mirror = regions.start_mirror_node();
+    std::thread::sleep(delay);
     wait_until("the mirror has a checkpoint", || {
-        get_status(&primary)["checkpoint_position"].as_u64() >= position.as_u64()
+        get_status(primary)["checkpoint_position"].as_u64() >= position.as_u64()
     });
     assert_eq!(scan_values(&mirror, &["seats", "--stale"]), json!([1, 2, 3]));
 }
