@@ -4,6 +4,7 @@ mod outdated;
 
 use slotdb::{Consistency, Error, KeyRange, RefusalReason, Route, Scan};
 use slotdb_emulator::{Fault, FaultKind, Operation};
+use tokio::sync::{Mutex, MutexGuard};
 use tokio::task::JoinSet;
 
 use super::*;
@@ -11,7 +12,10 @@ use super::*;
 const ROW_COUNT: i64 = 50;
 
 /// A node whose rows are only in a checkpoint, and which caches none of them.
-async fn start_uncached_node(emulator: &Emulator) -> [NodeHandle; 1] {
+/// One test at a time has the result, since the held GETs of each take thousands of the process's file descriptors.
+async fn start_uncached_node(emulator: &Emulator) -> ([NodeHandle; 1], MutexGuard<'static, ()>) {
+    static DESCRIPTOR_LOCK: Mutex<()> = Mutex::const_new(());
+    let guard = DESCRIPTOR_LOCK.lock().await;
     let mut options = create_options(emulator);
     options.tuning.layer_age = Duration::from_millis(100);
     let nodes = [start_node(options).await.unwrap()];
@@ -27,7 +31,7 @@ async fn start_uncached_node(emulator: &Emulator) -> [NodeHandle; 1] {
     let mut options = create_options(emulator);
     // No block fits, so every scan needs a GET.
     options.storage.cache_bytes = 2;
-    [start_node(options).await.unwrap()]
+    ([start_node(options).await.unwrap()], guard)
 }
 
 fn block_table_reads(emulator: &Emulator) {
@@ -48,7 +52,7 @@ async fn assert_excess_is_refused(
     admitted_count: usize,
 ) {
     let emulator = start_emulator();
-    let nodes = start_uncached_node(&emulator).await;
+    let (nodes, _guard) = start_uncached_node(&emulator).await;
     let mut clients = Vec::new();
     for _ in 0..=client_count {
         clients.push(connect_client(&nodes).await.with_consistency(consistency).with_route(Route::Log));
@@ -93,7 +97,7 @@ async fn reads_beyond_the_permits_of_one_connection_wait_for_as_long_as_their_ca
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reads_beyond_the_capacity_of_one_connection_are_refused_while_other_connections_are_served() {
     let emulator = start_emulator();
-    let nodes = start_uncached_node(&emulator).await;
+    let (nodes, _guard) = start_uncached_node(&emulator).await;
     let (database, other) = (connect_client(&nodes).await, connect_client(&nodes).await);
     assert!(other.insert(TABLE, -1, vec![1]).await.unwrap().is_accepted());
     block_table_reads(&emulator);
@@ -124,11 +128,12 @@ async fn a_local_read_is_refused_once_the_node_is_stale() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reads_stop_when_their_caller_has_gone() {
-    let emulator = start_emulator();
-    let nodes = start_uncached_node(&emulator).await;
-    let other = connect_client(&nodes).await.with_consistency(Consistency::Local).with_route(Route::Log);
-    assert!(other.insert(TABLE, -1, vec![1]).await.unwrap().is_accepted());
     for (is_closed, timeout) in [(true, Duration::from_secs(3600)), (false, Duration::from_secs(2))] {
+        // With one node for both cases, a GET that the first has released could answer a read of the second.
+        let emulator = start_emulator();
+        let (nodes, _guard) = start_uncached_node(&emulator).await;
+        let other = connect_client(&nodes).await.with_consistency(Consistency::Local).with_route(Route::Log);
+        assert!(other.insert(TABLE, -1, vec![1]).await.unwrap().is_accepted());
         let clients = futures::future::join_all((0..64).map(|_| connect_client(&nodes))).await;
         let read_count = nodes[0].get_status().await.unwrap().read_count;
         block_table_reads(&emulator);
@@ -142,7 +147,8 @@ async fn reads_stop_when_their_caller_has_gone() {
         if is_closed {
             futures::future::join_all(clients.iter().map(Database::close)).await;
         }
-        assert!(reads.join_all().await.iter().all(Result::is_err));
+        let success_count = reads.join_all().await.iter().filter(|result| result.is_ok()).count();
+        assert_eq!(success_count, 0, "is_closed is {is_closed}");
         assert!(other.get(TABLE, -1).await.unwrap().row.is_some());
         emulator.clear_faults();
     }
@@ -152,7 +158,7 @@ async fn reads_stop_when_their_caller_has_gone() {
 async fn a_cheap_read_passes_the_costly_reads_of_its_connection() {
     const READ_COUNT: u64 = 600;
     let emulator = start_emulator();
-    let nodes = start_uncached_node(&emulator).await;
+    let (nodes, _guard) = start_uncached_node(&emulator).await;
     let database = connect_client(&nodes).await.with_consistency(Consistency::Local).with_route(Route::Log);
     assert!(database.insert(TABLE, -1, vec![1]).await.unwrap().is_accepted());
     block_table_reads(&emulator);
