@@ -21,6 +21,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The asynchronous mirror](asynchronous-mirror.md)
 - [The synchronous mirror, and automatic failover](synchronous-mirror.md)
 - [Segments and routes for a synchronous mirror](mirror-segments-and-routes.md)
+- [The identity of a mirror](mirror-identity.md)
+- [Fencing the old primary of an asynchronous mirror](fence-old-primary.md)
+- [A value of which no copy exists](lost-values.md)
 
 ## Leadership and failover
 
@@ -114,6 +117,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Naming the cause of slow requests](monitoring.md)
 - [SQL as a separate binary](sql.md)
 - [An allowlist for SQL](sql-allowlist.md)
+- [Our own planner for SQL](sql-planner.md)
+- [How a SQL statement is stopped, isolated and counted](sql-limits.md)
 - [A shorter manual, and fewer constants and cycles](shorter-manual.md)
 - [Schemas, included fields and subscriptions](schemas-and-subscriptions.md)
 - [Watches of several tables, cursors and conditional reads](watches-and-cursors.md)

@@ -1,16 +1,19 @@
 # Bugs that are still open
 
-`docs/reference/known-issues.md` lists them for users, except the last, which is an upgrade step of the changelog. Each was found by the tester, a model, that its script's directory names. No fix was attempted unless the row says so.
+`docs/reference/known-issues.md` lists them for users, except `node_refuses_earlier_restore`, which is an upgrade step of the changelog. Each was found by the tester, a model, that its script's directory names. No fix was attempted unless the row says so.
 
 | Script | Cause | Next step |
 |---|---|---|
 | `slotdb-audit run --storage-profile slow`: 3 of 20 runs on a loaded machine stalled for 6.4 to 11.2 s beside a healthy node; the limit is 6 s | Start-up, the lease rule and takeovers add up, and a candidate whose fences mostly hang is kept | Replacing that candidate was tried and undone; see `faults-on-slow-store-stall-writes.md` |
-| A read as of a time omits a late insert of 0.3.0 | Such an insert has no time until it is logged | Only `restore` [refuses those times](restore-by-time-omits-earlier-release-insert.md). No test shows the read |
 | `limits/zonal_collection_falls_behind`: while a node is killed every 1.5 s, a zonal bucket [keeps slots for 70 to 81 s](../promise-check-0.5.md) | Not traced | Measure the age of the floor and the progress of each collection. It has no expected failure |
-| A pause that a hypervisor hides | No clock of the guest shows it | None in the node; see [the options](stalls-of-seven-seeds.md#the-three-wrong-answers) and `known_issue_hidden_pause_serves_a_local_read_beyond_its_staleness_bound` |
-| A failover beside a node of 0.4.0 forgets a period without a clock reading | That node replaces the lease | None in this release; see `known_issue_failover_over_links_of_release_0_4_0_forgets_a_period_without_a_reading` |
+| A lost segment whose writer is unreachable, or whose copy only the primary has | A silent writer cannot be told from a dead one, and a marker is final | Let a later copy replace a marker; see [the attempts](../lost-values.md). Two expected failures |
+| A hidden pause, for a caller without a clock | [No node can tell](hidden-pause-serves-stale-reads.md) | None for HTTP. A follower that is paused together with its leader is not tried |
+| Collapse and stalls under overload, known bugs 4.1 to 4.9 | Lateness creates work: repeated reads of the log, reconnects, resends and jobs | Not attempted. Only 4.8 has an expected failure |
+| A running node passes 4 GiB, the rest of 5.1 | The limits of state, caches and jobs are independent | One budget. [The start](start-after-backlog-exceeds-memory.md) is fixed. No expected failure |
+| The only node that can read the tables does not lead without a link, the rest of 5.4 | The log advances, so nothing shows it a fault | It has an expected failure |
+| A cut-off node refuses recent times on an idle database, 5.10 | `AdvanceLog` has no path through the inbox | Not attempted. No expected failure |
+| Panics from peers' durations, a decreasing batch time and a malformed reserved value, the rest of 5.11 | Unchecked arithmetic and assertions | Extend the fuzz targets. No expected failure |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
-| `limits/zonal_collection_falls_behind` | With a node killed every 1.5 s, the oldest zonal slot reaches 70 to 81 s; the promise is 60. It only costs storage | Not traced |
 
 These tests can fail: [`.ci/upgrade`](starved-upgrade-refuses-old-clients.md), [`.ci/stores`](azurite-accepts-no-connections.md) and the audits on a machine without free CPU time.
 `fault_of_every_node_deposes_nobody...` fails 2 of the seeds 100 to 599 at the commit below: in 218 and 307 a fault of all nodes causes one takeover. They are not traced. None exceeds the budget of repeats. A failover stalls while no node can list the inbox.
