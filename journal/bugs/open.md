@@ -11,7 +11,7 @@
 | Collapse and stalls under overload, known bugs 4.1 to 4.9 | Lateness creates work: repeated reads of the log, reconnects, resends and jobs | Not attempted. Only 4.8 has an expected failure |
 | A running node passes 4 GiB, the rest of 5.1 | The limits of state, caches and jobs are independent | One budget. [The start](start-after-backlog-exceeds-memory.md) is fixed. No expected failure |
 | The only node that can read the tables does not lead without a link, the rest of 5.4 | The log advances, so nothing shows it a fault | It has an expected failure |
-| A cut-off node refuses recent times on an idle database, 5.10 | `AdvanceLog` has no path through the inbox | Not attempted. No expected failure |
+| A cut-off node refuses recent times on an idle database, 5.10 | `AdvanceLog` has no path through the inbox | Not attempted. It has an expected failure |
 | Panics from peers' durations, a decreasing batch time and a malformed reserved value, the rest of 5.11 | Unchecked arithmetic and assertions | Extend the fuzz targets. No expected failure |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
 

@@ -401,3 +401,20 @@ fn period_without_a_reading_survives_a_failover_over_the_links_of_each_release()
         replace_leader_without_time_lags(simulation);
     });
 }
+
+#[test]
+#[should_panic(expected = "the cut-off node refuses a recent time")]
+fn known_issue_node_without_its_peers_reads_as_of_a_recent_time_in_an_idle_database() {
+    let mut simulation = Simulation::new(Scenario::new_healthy(0, 3));
+    simulation.run_scripts(0..3, |_| create_schema()).unwrap();
+    let index = simulation.list_nodes(NodeRole::Follower)[1];
+    let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
+    simulation.inject_fault(Fault::Node(Target::Node(index), partition));
+    simulation.run_for(10 * SECOND).unwrap();
+    let time = get_true_timestamp(simulation.get_time()).add_offset_ms(-1000);
+    let read_count = simulation.get_statistics().read_count;
+    let workload = slotdb_sim::workload::Workload::new_single(read_hold(Consistency::AtTime(time)));
+    simulation.add_client(slotdb_sim::process::ClientSettings::new_pinned(index), workload);
+    simulation.run_for(12 * SECOND).unwrap();
+    assert!(simulation.get_statistics().read_count > read_count, "the cut-off node refuses a recent time");
+}
