@@ -355,10 +355,10 @@ fn mirror_has_the_values_of_segments() {
     assert_eq!(scan_values(&regions.start_mirror_node(), &["seats"]), json!([1, 2]));
 }
 
-/// Seats 1 to 3 are in segments of both regions, and in no checkpoint. Also returns the position of the last.
-fn write_mirrored_segments() -> (Regions, Server, Value) {
+/// Seats 1 to 3 are in segments of both regions, and in no checkpoint for `layer_age_ms`. Returns the last position.
+fn write_mirrored_segments(layer_age_ms: &str) -> (Regions, Server, Value) {
     let regions = Regions { east: Store::start(), west: Store::start() };
-    let arguments = ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", "600000", "--segments", "all"];
+    let arguments = ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", layer_age_ms, "--segments", "all"];
     let primary = Server::start(&mut create_command(&regions.east, &regions.west, LIVE, &arguments));
     run_client(&primary, &["create-table", "seats"]);
     add_mirror(&regions.east, &regions.west, &primary, [LIVE, MIRROR]).expect_exit_code(0);
@@ -376,7 +376,7 @@ fn delete_segments(store: &Store, url: &str) {
 
 #[test]
 fn checkpoint_takes_a_lost_segment_from_a_synchronous_mirror() {
-    let (regions, primary, position) = write_mirrored_segments();
+    let (regions, primary, position) = write_mirrored_segments("600000");
     drop(primary);
     delete_segments(&regions.east, LIVE);
     let primary = regions.start_primary_node();
@@ -386,7 +386,7 @@ fn checkpoint_takes_a_lost_segment_from_a_synchronous_mirror() {
 
 #[test]
 fn writer_stores_a_segment_again_that_only_the_mirror_has_lost() {
-    let (regions, primary, position) = write_mirrored_segments();
+    let (regions, primary, position) = write_mirrored_segments("600000");
     delete_segments(&regions.west, MIRROR);
     assert_mirrored_values(&regions, &primary, &position, Duration::ZERO);
 }
@@ -394,7 +394,7 @@ fn writer_stores_a_segment_again_that_only_the_mirror_has_lost() {
 #[test]
 #[should_panic(expected = "was lost with object")]
 fn known_issue_primary_repairs_a_segment_of_the_mirror_after_its_writer_has_ended() {
-    let (regions, primary, position) = write_mirrored_segments();
+    let (regions, primary, position) = write_mirrored_segments("600000");
     drop(primary);
     delete_segments(&regions.west, MIRROR);
     assert_mirrored_values(&regions, &regions.start_primary_node(), &position, slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT);
@@ -413,7 +413,7 @@ fn assert_mirrored_values(regions: &Regions, primary: &Server, position: &Value,
 /// The primary's first node has ended, so no node has the segments in memory.
 #[test]
 fn mirror_that_has_lost_values_continues_and_its_status_verification_and_promotion_say_so() {
-    let (regions, primary, position) = write_mirrored_segments();
+    let (regions, primary, position) = write_mirrored_segments("600000");
     drop(primary);
     let primary = regions.start_primary_node();
     delete_segments(&regions.west, MIRROR);
@@ -432,7 +432,7 @@ fn mirror_that_has_lost_values_continues_and_its_status_verification_and_promoti
 
 #[test]
 fn promotion_passes_a_lost_segment_and_keeps_its_rows() {
-    let (regions, primary, _) = write_mirrored_segments();
+    let (regions, primary, _) = write_mirrored_segments("600000");
     run_client(&primary, &["mirror", "set", "--mode", "async"]);
     regions.wait_until_mirrored(&primary, &put_row(&primary, &["seats", "4", "4"]), 60).unwrap();
     drop(primary);
@@ -446,7 +446,7 @@ fn promotion_passes_a_lost_segment_and_keeps_its_rows() {
 #[test]
 fn promotion_reads_the_segments_that_were_written_to_a_synchronous_mirror() {
     for is_lossless in [true, false] {
-        let (regions, primary, _) = write_mirrored_segments();
+        let (regions, primary, _) = write_mirrored_segments("5000");
         if !is_lossless {
             run_client(&primary, &["mirror", "set", "--mode", "async"]);
         }
