@@ -73,7 +73,7 @@ spec:
             matchLabels: {app.kubernetes.io/name: slotdb}
       containers:
         - name: slotdb
-          image: slotdb:0.5.0
+          image: slotdb:0.6.0
           env:
             - {name: SLOTDB_BUCKET, value: "s3://BUCKET/PREFIX"}
             - name: POD_NAME
