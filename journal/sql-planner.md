@@ -56,6 +56,25 @@ so any error but a refusal is a difference. On 0.5.0:
 | A chain of grouped joins | The inferred keys. Raising the probabilities of groups and joins had given statements of 1,600 bytes that mostly failed for other reasons |
 | 40,000 statements, of which the 241 with a correlated table before a limited one were run | The lost `LIMIT`, once. The sample of CI is unlikely to find this one again, so `test_planner.py` has each case |
 
+## Runs of both generators
+
+On the last change of the planner, 53,333 new statements ran beside PostgreSQL 15, in a debug build on 2 to 4 cores. That is short of the 200,000 that were the aim, because each fix restarted the count.
+
+| Outcome | Statements |
+|---|---|
+| Equal | 46,404 |
+| Refused by name | 4,727 |
+| Both failed | 1,680 |
+| Only PostgreSQL failed, on a value or with a refusal | 328 |
+| Only we failed, on a value or a limit. All are from the generator with functions that can fail, and they were not traced one by one | 176 |
+| Different. All have `ROLLUP`, and all equal PostgreSQL 18.6 | 18 |
+
+PostgreSQL 15 drops a sort or `DISTINCT ON` key of a rollup that `WHERE` equates with a constant. So a long run of `test_random_structures.py` beside it reports such a difference every few thousand statements.
+
+About 194,000 more ran on five earlier builds. They found [one wrong result](bugs/sql-list-item-taken-for-constant.md), and one statement where PostgreSQL 15 and 18 fold a `CASE` into another key of a rollup and then sort by that one.
+A tester (a model) who read the new code found three more kinds, none of which the generators can produce:
+[the order of a subquery](bugs/sql-subquery-order-lost.md), [unsampled fields](bugs/sql-alias-hides-unsampled-field.md) and [the spelling of keys](bugs/sql-rollup-key-spelling.md). Reading still finds more than drawing does.
+
 ## Cost
 
 The five reports have the same scans, pushed filters, joins, aggregates and partitioning as before. Each scan has a projection that renames, and the last projection is above the sort instead of below it.

@@ -8,6 +8,6 @@ Found by a tester, a model, after the new planner had landed.
 
 **Fix.** A subquery passes its sort keys on as hidden columns. A query that reads only that subquery uses them wherever it has no order of its own. A join or a set operation ends that.
 
-**Test.** `test_planner.py`, the cases with "sorted rows" and "string_agg of DISTINCT ON".
+**Test.** `test_planner.py`, the cases with "sorted rows" and "DISTINCT ON", which failed before the fix.
 
 **Cost.** The rows can be sorted twice. Of rows that tie in an outer `DISTINCT ON`, we take the first, whereas the sort of PostgreSQL is not stable.

@@ -13,6 +13,7 @@ TOTALS = """WITH buyers AS (SELECT customer FROM purchases GROUP BY customer), t
 TWO_IDS = "FROM shows s JOIN purchases q ON q.event = s.event WHERE s.id = p.event AND q.id = p.seats"
 SHOW_COUNT = "(SELECT count(*) FROM shows s WHERE s.id = p.event)"
 SORTED_ROWS = "(SELECT i FROM generate_series(1, 20000) i ORDER BY i * 7919 % 20011 LIMIT 19000) t"
+FIRST_ROWS = "(SELECT DISTINCT ON (i % 50) i % 50 AS k FROM generate_series(1, 99) i ORDER BY i % 50 DESC) t"
 SAME_COUPON = "FROM purchases p JOIN shows s ON p.coupon IS NOT DISTINCT FROM s.coupon"
 
 QUERIES = {
@@ -60,9 +61,8 @@ QUERIES = {
     "guarded quotient under NOT": "SELECT id FROM purchases WHERE NOT (seats = 0 OR 6 / seats > 2)",
     "key of a key in ROLLUP": "SELECT id % 2, id, count(*) FROM purchases GROUP BY ROLLUP (id % 2, id)",
     "string_agg of sorted rows": f"SELECT string_agg(i::text, ',') FROM {SORTED_ROWS}",
-    "string_agg of DISTINCT ON": """SELECT string_agg(k::text, ',')
-        FROM (SELECT DISTINCT ON (i % 50) i % 50 AS k FROM generate_series(1, 99) i ORDER BY i % 50 DESC) t""",
-    "window over sorted rows": f"SELECT i, row_number() OVER (), rank() OVER () FROM {SORTED_ROWS}",
+    "string_agg of DISTINCT ON": f"SELECT string_agg(k::text, ',') FROM {FIRST_ROWS}",
+    "window over DISTINCT ON": f"SELECT k, row_number() OVER (), rank() OVER () FROM {FIRST_ROWS}",
     "LIMIT of sorted rows": f"SELECT i FROM (SELECT * FROM {SORTED_ROWS} WHERE i % 2 = 0) u LIMIT 5 OFFSET 5000",
     "mirrored equality": "SELECT id FROM purchases WHERE event = 1 AND 1 = event",
     "mirrored bound": "SELECT id FROM purchases WHERE event >= 1 AND 1 < event",
