@@ -132,6 +132,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The benchmark harness and its checker](benchmark-harness.md)
 - [What format 5 costs](cost-of-format-5.md)
 - [What the correctness fixes cost](cost-of-the-fixes.md)
+- [What the fixes of 0.6.0 cost](cost-of-the-fixes-0.6.md)
 - [Latency above the storage floor](latency.md)
 - [A node on each of 60 machines](many-nodes.md)
 - [What separate machines showed](multi-machine.md)
@@ -153,6 +154,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The S3 emulator](emulator.md)
 - [An independent check of the promises](independent-check.md)
 - [A second reading of the changed tests after 0.4.0](review-of-test-changes-0.5.md)
+- [A second reading of the changed tests after 0.5.0](review-of-test-changes-0.6.md)
 - [The promises of 0.5.0, checked on real processes](promise-check-0.5.md)
 - [Simulation and model checking](simulation.md)
 - [An independent check of the clock record](review-of-log-time.md)
