@@ -11,6 +11,10 @@
 | Collapse and stalls under overload, known bugs 4.1 to 4.9 | Lateness creates work: repeated reads of the log, reconnects, resends and jobs | Not attempted. Only 4.8 has an expected failure |
 | A running node passes 4 GiB, the rest of 5.1 | The limits of state, caches and jobs are independent | One budget. [The start](start-after-backlog-exceeds-memory.md) is fixed. No expected failure |
 | The only node that can read the tables does not lead without a link, the rest of 5.4 | The log advances, so nothing shows it a fault | It has an expected failure |
+| Needless failovers, a regression of the fix of 5.4: LIST fails on all nodes, and connections dialled to one follower are silent. 7 of 7 episodes had 2 to 4 failovers and gaps of up to 8.2 s; 0.5.0 had none | By reading, `get_follower_progress` reports `is_blocked` for any class of reads, although the log advances | Count only the classes that writes need. The fix stays, since without it nothing commits. No expected failure |
+| Late denials, a regression of the fix of 5.8: a client with one address and a paused learned node gets a denial after 2.4 s, where 0.5.0 took 0.3 | It waits for the handshake with each learned node | No expected failure |
+| `purge` ran for over 150 s beside a follower's stalled cache disk, as in 0.5.0 | By reading, the command's wait for that node has no end | No expected failure |
+| A flipped bit in a segment, `seal` and `restore` lose values that a sealed node has, with status 0 | The writer's repair compares only sizes | Compare checksums. No expected failure |
 | A cut-off node refuses recent times on an idle database, 5.10 | `AdvanceLog` has no path through the inbox | Not attempted. It has an expected failure |
 | Panics from peers' durations, a decreasing batch time and a malformed reserved value, the rest of 5.11 | Unchecked arithmetic and assertions | Extend the fuzz targets. No expected failure |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |

@@ -39,6 +39,18 @@ impl Losses {
         (self.attempt_count, self.lease) = (self.attempt_count + 1, lease);
     }
 
+    /// Running nodes record a loss themselves once no copy can exist, so until then one may.
+    fn record_loss(&mut self, name: SegmentName) -> Result<(), StorageError> {
+        if self.has_running_node {
+            return Err(StorageError::InvalidArgument(format!(
+                "object {name} is missing or damaged, and a node may still have its values; resume or end the node that \
+                 the nodes' logs name, or stop all nodes to continue without those values"
+            )));
+        }
+        self.names.insert(name);
+        Ok(())
+    }
+
     fn has_timed_out(&self) -> bool {
         self.attempt_count >= ATTEMPT_COUNT * if self.has_running_node { RUNNING_NODE_FACTOR } else { 1 }
     }
@@ -48,8 +60,7 @@ impl ScanLossPolicy {
     /// A read has missed `name`, and a later one has found no new checkpoint. Returns when the next attempt is due.
     pub async fn wait_for_retry(&self, client: &impl HistoryBucket, name: SegmentName) -> Result<(), StorageError> {
         if self.0.lock().has_timed_out() {
-            self.0.lock().names.insert(name);
-            return Ok(());
+            return self.0.lock().record_loss(name);
         }
         let lease = client.get_object(&ObjectName::Lease.to_string()).await?;
         client.start_timer(RETRY_INTERVAL).await;
@@ -75,7 +86,20 @@ impl LossPolicy for ScanLossPolicy {
 
 #[cfg(test)]
 mod tests {
+    use slotdb_format::ids::NodeId;
+    use slotdb_format::time::Timestamp;
+
     use super::*;
+
+    #[test]
+    fn scan_records_no_loss_beside_running_nodes() {
+        let name = SegmentName::new(Timestamp(1), NodeId(1), 0);
+        for has_running_node in [false, true] {
+            let mut losses = Losses { has_running_node, ..Losses::default() };
+            let is_refused = losses.record_loss(name).is_err();
+            assert_eq!((is_refused, losses.names.contains(&name)), (has_running_node, !has_running_node));
+        }
+    }
 
     #[test]
     fn scan_outwaits_the_checkpointer_only_if_a_node_renews_the_lease() {
