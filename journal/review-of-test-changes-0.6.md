@@ -10,7 +10,7 @@ A reader, a model that wrote none of the changes, read every existing test, orac
 | The model's second promoter no longer wrote, and a planted bug was gone | Both are restored |
 | A test of mirrored segments had a longer layer age | It is a parameter again |
 | `.ci/upgrade` lost the Python and Node.js clients of 0.4.0, and two of its modes | The clients are back. All three modes run with 0.5.0, and one with 0.4.0 |
-| The comparison with PostgreSQL skips its error "more than one row" | See [the planner](sql-planner.md) |
+| The comparison with PostgreSQL skips its error "more than one row" | Not repaired. It applies only to random statements, whose errors can depend on the order of evaluation |
 | A `stale` read needs a node that was current within 4 s | None: it is [the fix of a leak](bugs/stale-read-skips-purge-and-token-checks.md) |
 
 No second reader has seen the repairs, or the tests that changed later: those of the box office, of request connections, of a drained follower's takeover and of held GETs.

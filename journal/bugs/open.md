@@ -30,6 +30,8 @@ At `0e60345a`, three of the seeds 300000000 to 300099999 fail with `Progress`. T
 - 300025262: no checkpoint is published for 14 s while one node has lost the store and its path to the checkpointer. A node with a state limit of 20 kB refuses writes meanwhile. The scan that is reported had only just started.
 - 300025290: a single node with a cache of 8 kB decides about 15 entries a second, behind GETs of tables, so one client's resolves take over 15 s.
 
+At `eb902370`, after the changes to leadership, one of 30,000 seeds from 301000000 on fails, and is not traced: 301006111 (`Progress`, the checkpoint stays behind).
+
 At `d897b3dc`, four of the seeds 181000000 to 181099999 fail, and none is traced: 181020026 (`Progress`, the checkpoint stays behind), 181066886 (`Progress`, an index scan waits), 181093410 (`Progress`, the creation of a table waits) and 181077953 (`Expiry`, a right time is refused).
 
 At `68d33188`, three of 70,000 seeds from 180000000 on fail, and none is traced: 180030549 (`Expiry`, a right time is refused), 180064546 (`Progress`, the checkpoint stays behind) and 180090926 (`Progress`, a scan waits).

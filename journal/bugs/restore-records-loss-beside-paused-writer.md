@@ -10,4 +10,4 @@ Found by a tester of the fixes, a model. A regression of [the fix for lost segme
 
 **Cost.** At cluster version 5, whose nodes record no loss, such a restore needs the nodes stopped or upgraded.
 
-**Test.** `scan_records_no_loss_beside_running_nodes` covers the decision; only the tester's script ran it on real processes.
+**Test.** `scan_records_no_loss_beside_running_nodes` covers the decision; the tester's script, which failed before, passes on real processes.
