@@ -11,8 +11,8 @@ use slotdb_format::store::PutCondition;
 use slotdb_node::NodeHandle;
 
 use crate::segments::{
-    NO_CHECKPOINT_AGE, assert_round, create_value, list_segments, open_client, start_database, start_segment_node,
-    write_round,
+    NO_CHECKPOINT_AGE, assert_round, create_value, list_segments, open_client, start_database,
+    start_database_without_inline_values, start_segment_node, write_round,
 };
 use crate::{TABLE, TIMEOUT, connect_client, start_emulator, wait_for_leader, wait_until};
 
@@ -92,23 +92,22 @@ async fn writer_of_a_sealed_database_stores_its_lost_segments_again_for_a_restor
 }
 
 /// Returns a node that has never had the lost values, and the position after their first round.
-async fn lose_two_rounds(emulator: &Emulator, layer_age: Duration) -> (NodeHandle, Database, Position) {
-    let (writer, _, position) = start_database(emulator, NO_CHECKPOINT_AGE).await;
+async fn lose_two_rounds(layer_age: Duration) -> (Emulator, NodeHandle, Database, Position) {
+    let (emulator, writer, _, position) = start_database_without_inline_values().await;
     writer.shutdown().await.unwrap();
-    damage_segments(emulator, Damage::Delete).await;
-    let nodes = [start_segment_node(emulator, "db", layer_age).await];
+    damage_segments(&emulator, Damage::Delete).await;
+    let nodes = [start_segment_node(&emulator, "db", layer_age).await];
     wait_for_leader(&nodes).await;
     let database = connect_client(&nodes).await;
     let transaction = database.transaction().put(TABLE, 0, create_value(0, 2)).delete(TABLE, 1);
     assert!(transaction.commit().await.unwrap().is_committed());
     let [node] = nodes;
-    (node, database, position)
+    (emulator, node, database, position)
 }
 
 #[tokio::test]
 async fn checkpoints_and_a_purge_continue_and_only_the_lost_rows_fail() {
-    let emulator = start_emulator();
-    let (node, database, position) = lose_two_rounds(&emulator, SHORT_LAYER_AGE).await;
+    let (emulator, node, database, position) = lose_two_rounds(SHORT_LAYER_AGE).await;
     tokio::time::sleep(SEGMENT_LOSS_TIMEOUT).await;
     wait_for_checkpoint(&node, database.get_last_position()).await;
     assert_lost_rows(&database).await;
@@ -131,8 +130,8 @@ async fn checkpoints_and_a_purge_continue_and_only_the_lost_rows_fail() {
 
 #[tokio::test]
 async fn restore_and_backup_of_a_stopped_database_have_every_later_write() {
-    let emulator = start_emulator();
-    lose_two_rounds(&emulator, NO_CHECKPOINT_AGE).await.0.shutdown().await.unwrap();
+    let (emulator, node, ..) = lose_two_rounds(NO_CHECKPOINT_AGE).await;
+    node.shutdown().await.unwrap();
     let [source, backup, first, second] =
         ["db", "backup", "first", "second"].map(|prefix| open_client(&emulator, prefix));
     futures::try_join!(restore_database(&source, &first, None, &drop), back_up_database(&source, &backup, None, &drop))
