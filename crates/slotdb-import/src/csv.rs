@@ -15,6 +15,7 @@ use super::cell::{
 };
 use super::csv_args::CsvArgs;
 use super::header::{Header, MAX_HEADER_BYTES};
+use super::header_inference::HeaderInference;
 use super::inference::{TypeInference, infer_quoting};
 use super::jsonl::restore_white_space;
 use super::key_inference::{KeyInference, is_formatted_integer};
@@ -112,10 +113,16 @@ impl Layout {
         } else if self.rules.is_exported {
             let mut ambiguity = None;
             let result = self.read_records(open_text()?, |record| {
-                ambiguity = ambiguity.take().or_else(|| self.describe_ambiguous_key(record));
+                match (&ambiguity, self.check_only_key(record).transpose()) {
+                    (None, found) | (Some(Ok(_)), found @ Some(Err(_))) => ambiguity = found,
+                    _ => {}
+                }
                 self.check_exported_record(record)
             });
-            let Err(error) = result else { return Ok(notices.into_iter().chain(ambiguity).collect()) };
+            let Err(error) = result else {
+                notices.extend(ambiguity.transpose()?);
+                return Ok(notices);
+            };
             if self.header.names.len() > 1 {
                 notices.push(format!("the file is read as ordinary CSV, not as an export, because of {error:#}"));
             }
@@ -130,8 +137,9 @@ impl Layout {
         }
         let untyped_key_indexes = self.key_indexes.iter().filter(|index| self.types[**index].is_none());
         let mut key_inferences = Vec::from_iter(untyped_key_indexes.map(|index| (*index, KeyInference::default())));
-        let mut quoting = Quoting::default();
-        self.read_records(open_text()?, |record| {
+        let (mut quoting, mut header_inference) = (Quoting::default(), HeaderInference::default());
+        let starts_with_header = self.read_records(open_text()?, |record| {
+            header_inference.observe_record(record, &self.rules);
             let has_unquoted_cell =
                 record.iter_cells().any(|cell| cell.form == CellForm::Unquoted && !cell.text.is_empty());
             if quoting != Quoting::Minimal {
@@ -145,6 +153,9 @@ impl Layout {
             }
             Ok(())
         })?;
+        if !starts_with_header && !self.args.columns.is_empty() {
+            header_inference.check_first_record(&self.header.names)?;
+        }
         self.rules.quoting = quoting;
         for (index, inference) in inferences {
             let name = &self.header.names[index];
@@ -170,15 +181,17 @@ impl Layout {
                 false => self.convert_record(record),
             };
             consume_row(row.with_context(|| format!("line {}", record.line_number))?)
-        })
+        })?;
+        Ok(())
     }
 
-    /// Passes each record that holds data, and has a cell for each named column, to `consume_record`.
+    /// Passes each record that holds data, and has a cell for each named column, to `consume_record`. Returns whether a
+    /// header precedes the first.
     fn read_records(
         &self,
         mut text: impl BufRead,
         mut consume_record: impl FnMut(&Record) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<bool> {
         let Header { delimiter, skipped_line_count, offset, .. } = &self.header;
         std::io::copy(&mut text.by_ref().take(*offset as u64), &mut std::io::sink())?;
         let mut reader =
@@ -190,7 +203,7 @@ impl Layout {
         while reader.read_record(&mut record)? {
             let describe_line = || format!("line {}", record.line_number);
             let is_header = may_be_header && self.header.is_equal_to(&record, self.rules.is_exported);
-            has_header |= is_header;
+            has_header |= is_header && is_first_record;
             let is_skipped = match self.format.is_dump() {
                 true => is_header && record.line_number == 1,
                 false if self.rules.is_exported => is_header || record.iter_cells().all(is_absent),
@@ -216,7 +229,7 @@ impl Layout {
                 consume_record(&record)?;
             }
         }
-        Ok(())
+        Ok(has_header)
     }
 
     /// An export leaves only numbers and booleans unquoted, and a number in a key is a canonical integer.
@@ -234,20 +247,25 @@ impl Layout {
         Ok(())
     }
 
-    /// A header of one name cannot show whether `slotdb export` wrote the file.
-    fn describe_ambiguous_key(&self, record: &Record) -> Option<String> {
+    /// A header of one name cannot show whether `slotdb export` wrote the file. Fails if a spreadsheet would write a
+    /// number as this key, and returns a notice if only some other writer might.
+    fn check_only_key(&self, record: &Record) -> anyhow::Result<Option<String>> {
         let Cell { text, form } = record.get_cell(0);
+        if self.header.names.len() > 1 || self.types[0].is_some() || form != CellForm::Quoted {
+            return Ok(None);
+        }
+        let (name, line_number) = (&self.header.names[0], record.line_number);
+        ensure!(
+            !(text.contains(',') && is_formatted_integer(text)),
+            "line {line_number}: column {name:?}: {} may be a formatted integer or a string; pass --type {name}=integer or \
+             {name}=string",
+            quote_cell(text)
+        );
         let is_ambiguous =
             text.is_empty() || text != text.trim() || is_canonical_integer(text) || is_formatted_integer(text);
-        (self.header.names.len() == 1 && self.types[0].is_none() && form == CellForm::Quoted && is_ambiguous).then(
-            || {
-                format!(
-                    "line {}: the key {} is read as that string, as in an export",
-                    record.line_number,
-                    quote_cell(text)
-                )
-            },
-        )
+        Ok(is_ambiguous.then(|| {
+            format!("line {line_number}: the key {} is read as that string, as in an export", quote_cell(text))
+        }))
     }
 
     /// A spreadsheet's summary row is a valid record, so only the user can tell it from data.

@@ -9,6 +9,7 @@ mod csv_args;
 mod decode;
 mod format;
 mod header;
+mod header_inference;
 mod inference;
 mod jsonl;
 mod key_inference;

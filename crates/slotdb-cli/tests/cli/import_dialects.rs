@@ -98,6 +98,8 @@ fn key_column_of_integers_gets_no_string_key_silently() {
     for (input, expected_message, options, expected_keys) in [
         ("id,n\n999,a\n\"1,001\",b\n", formatted, "--type id=integer --decimal-separator .", &integers),
         ("id,n\n999,1\n\"1,001\",2\n", formatted, "--type id=integer --decimal-separator .", &integers),
+        ("id\n999\n\"1,001\"\n", formatted, "--type id=integer --decimal-separator .", &integers),
+        ("id\n\"42\"\n\"1,001\"\n", formatted, "--type id=string", &json!(["1,001", "42"])),
         ("id;n\n999;a\n1.001;b\n", formatted, "--type id=integer --decimal-separator ,", &integers),
         ("id;n\n999;a\n1\u{a0}001;b\n", formatted, "--type id=integer", &integers),
         ("id;n\n1'001;a\n1'002;b\n", formatted, "--type id=string", &json!(["1'001", "1'002"])),
@@ -181,7 +183,7 @@ fn a_file_of_one_column_gets_the_checks_of_any_other() {
     let run_import = |input: &str| fixture.run_with_input("import t - --key id --format csv", input.as_bytes());
     run_import("id\r\n4.00638E+12\r\n73513537\r\n").expect_error("a spreadsheet has rounded");
     assert!(run_import("id\n\"42\"\n7\n").expect_exit_code(0).stderr.contains("\"42\" is read as that string"));
-    assert!(run_import("id\n999\n\"1,001\"\n").expect_exit_code(0).stderr.contains("\"1,001\" is read as that string"));
+    run_import("id\n999\n\"1,001\"\n").expect_exit_code(1).expect_error("may be a formatted integer or a string");
 }
 
 #[test]
@@ -221,6 +223,26 @@ fn first_line_with_some_names_of_columns_is_refused() {
     assert_eq!(fixture.export_table("t").stdout, "");
     let values = fixture.import_values("--format csv --columns id,name", b"id,name\nid,Ida\n");
     assert_eq!(values, json!([{ "id": "id", "name": "Ida" }]));
+}
+
+#[test]
+fn header_with_no_name_of_columns_is_refused() {
+    let fixture = Fixture::start(&["t"]);
+    for (options, input) in [
+        ("id,cents --format csv", "order,total\n1,9800\n"),
+        ("id,cents --format csv", "Order No,Total 2026\nA-1,9800\nA-2,\n"),
+        ("id,day --format csv", "name,date\nAda,2026-01-02\nBob,NA\n"),
+        ("id --format csv", "order\n1\n2\n"),
+        ("id,cents --format postgres-text", "order\ttotal\n1\t9800\n2\t\\N\n"),
+    ] {
+        let output = fixture.run_with_input(&format!("import t - --key id --columns {options}"), input.as_bytes());
+        output.expect_exit_code(1).expect_error("line 1: this may be a record, or a header");
+    }
+    assert_eq!(fixture.export_table("t").stdout, "");
+    for input in ["id,n\nx,y\na1,b1\n", "x,y\na,b\n", "7,none\n8,a1\n", "a1,\nb1,5\n"] {
+        let values = fixture.import_values("--format csv --columns id,n", input.as_bytes());
+        assert_eq!(values.as_array().unwrap().len(), 2, "{input:?}");
+    }
 }
 
 #[test]
