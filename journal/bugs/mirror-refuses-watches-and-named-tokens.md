@@ -13,8 +13,8 @@
 
 **Wrong guess.** That a node which is current with the mirror's bucket may serve the token. A tester, a model, showed a dropped table to a new token on a lagging mirror. The mirror now
 needs an entry from after the token's file last changed. The node's start in place of that time would refuse every token after a restart beside a lost primary. The comparison is
-between log time and the node's clock, so a drop within the clocks' difference before the grant can still be missed. A margin of 2 s would delay each new token on an idle database until a second write.
+between log time and the node's clock, so the first fix still missed a drop within the clocks' difference before the grant: with the primary 1.9 s ahead, the test read the dropped row. The entry must now be later by the permitted skew of 2 s.
 
 **Tests.** Those of `crates/slotdb-cli/tests/cli/mirror_reads.rs`.
 
-**Cost.** Beside an idle primary, a new named token is refused on the mirror until the next entry.
+**Cost.** Beside an idle primary, a new named token is refused on the mirror until an entry that is 2 s later.

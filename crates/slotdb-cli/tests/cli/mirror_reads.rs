@@ -93,8 +93,11 @@ fn named_token_reads_and_watches_a_mirror_within_its_rights() {
     let (store, directory) = (Store::start(), tempfile::tempdir().unwrap());
     run_init(directory.path()).expect_exit_code(0);
     add_token(directory.path(), &["reports", "--allow", "seats=read"]);
+    store.emulator.set_clock_offset_ms(1000).unwrap();
     let start_node = |url| {
-        let mut command = store.create_command(url, &["serve", "--listen", "127.0.0.1:0"]);
+        // The log time of an entry from before a grant can then be later than the grant.
+        let clock_offset = if url == LIVE { "--clock-offset-ms=1900" } else { "--clock-offset-ms=0" };
+        let mut command = store.create_command(url, &["bench", "node", clock_offset, "--listen", "127.0.0.1:0"]);
         Server::start(command.arg("--security-directory").arg(directory.path()))
     };
     let primary = start_node(LIVE);
@@ -105,6 +108,8 @@ fn named_token_reads_and_watches_a_mirror_within_its_rights() {
         run_as_admin(&["put", "seats", "1", "\"sold\"", "--json"]).parse_lines()[0]["position"].as_u64().unwrap()
     };
     run_as_admin(&["mirror", "add", MIRROR, "--bucket", LIVE, "--endpoint", &store.emulator.get_endpoint()]);
+    // A mirror serves a token only after an entry that follows its grant by the permitted clock skew.
+    std::thread::sleep(std::time::Duration::from_secs(2));
     let dropped_position = put_seat().to_string();
     run_as_admin(&["drop-table", "seats", "--yes"]);
     let (position, mirror) = (put_seat(), start_node(MIRROR));
@@ -120,7 +125,9 @@ fn named_token_reads_and_watches_a_mirror_within_its_rights() {
     run_as_reports(&["get", "seats", "1", "--at-position", &dropped_position]).expect_error("was dropped");
     run_as_reports(&["get", "seats", "1", "--local", "--timeout-ms", "1500"]).expect_error("serves a mirror");
 
-    // The mirror then lacks a drop that precedes the grant.
+    // The mirror then has an entry from just before the grant, and lacks a drop between the two.
+    let position = run_as_admin(&["put", "seats", "2", "\"new\"", "--json"]).parse_lines()[0]["position"].to_string();
+    run_as_reports(&["get", "seats", "2", "--at-position", &position]).expect_exit_code(0);
     let fault = Fault::new(FaultKind::Refuse).with_bucket("west").with_key_substring("/log/");
     store.emulator.add_fault(fault.with_operation(slotdb_emulator::Operation::Put)).unwrap();
     run_as_admin(&["drop-table", "seats", "--yes"]);
@@ -137,8 +144,10 @@ fn named_token_reads_and_watches_a_mirror_within_its_rights() {
         });
     }
     store.emulator.clear_faults();
-    run_as_admin(&["put", "seats", "1", "\"free\""]);
-    wait_until("the mirror serves the token", || get_seat(&mirror).stdout.contains("free"));
+    wait_until("the mirror serves the token", || {
+        run_as_admin(&["put", "seats", "1", "\"free\""]);
+        get_seat(&mirror).stdout.contains("free")
+    });
 }
 
 #[test]

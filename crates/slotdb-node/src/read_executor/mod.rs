@@ -69,11 +69,13 @@ impl ReadExecutor {
     }
 
     /// Whether the state is recent enough for a `local` read that arrived at `granted_at`. A mirror may lag by any time, so
-    /// it also needs an entry from `issue_time` or later.
+    /// it also needs an entry from after `issue_time`, by any clock within the permitted skew.
     pub fn is_after_grant(&self, granted_at: Instant, issue_time: Timestamp) -> bool {
         let is_recent = |view: &ReadView| {
             view.is_fresh_at(convert_from_std(granted_at))
-                && view.get_mirror_time().is_none_or(|time| time >= issue_time)
+                && view.get_mirror_time().is_none_or(|time| {
+                    time.0 >= issue_time.0.saturating_add_signed(slotdb_format::time::MAX_CLOCK_SKEW_MS)
+                })
         };
         self.view.read().as_ref().is_some_and(is_recent)
     }
