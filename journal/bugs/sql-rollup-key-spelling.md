@@ -10,4 +10,8 @@ Found by a model in the new planner, and again by a tester, a model, after the f
 
 **Test.** `test_a_refusal_names_the_form`, whose three cases failed before the second fix.
 
-**Cost.** Those rare forms are refused. PostgreSQL also merges keys that become equal when it folds constants, which we do not imitate.
+**Folded keys.** PostgreSQL 15 also merges keys that become equal when it folds constants and negations, and then sorts by one of them, so a subtotal's NULL lands out of order.
+Five of eight such pairs gave another order than ours. Ours follows the standard, but the promise is PostgreSQL's result or an error. A key that it may fold is now refused beside another key of one of its columns:
+`test_rollup_refuses_keys_that_postgresql_folds_into_one`.
+
+**Cost.** Those rare forms are refused.

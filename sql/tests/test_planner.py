@@ -59,6 +59,7 @@ QUERIES = {
     "computed column in a list": """SELECT id FROM (SELECT id, event, nullif(seats, 3) AS k FROM purchases) p
         WHERE event + 1 IN (k, 4)""",
     "guarded quotient under NOT": "SELECT id FROM purchases WHERE NOT (seats = 0 OR 6 / seats > 2)",
+    "two keys of one column in ROLLUP": "SELECT id / 4, id / 2, count(*) FROM purchases GROUP BY ROLLUP (1, 2)",
     "key of a key in ROLLUP": "SELECT id % 2, id, count(*) FROM purchases GROUP BY ROLLUP (id % 2, id)",
     "string_agg of sorted rows": f"SELECT string_agg(i::text, ',') FROM {SORTED_ROWS}",
     "string_agg of DISTINCT ON": f"SELECT string_agg(k::text, ',') FROM {FIRST_ROWS}",
@@ -101,6 +102,25 @@ def test_a_query_has_the_same_rows(fetch_rows, postgres, name):
 def test_a_refusal_names_the_form(fetch_rows, query, form):
     with pytest.raises(psycopg.NotSupportedError, match=form):
         fetch_rows(f"SELECT id FROM purchases p WHERE {query}")
+
+
+@pytest.mark.parametrize(
+    ("first_key", "second_key"),
+    [
+        ("CASE WHEN 1 = 1 THEN event ELSE seats END", "event"),
+        ("CASE WHEN seats = NULL THEN seats ELSE event END", "event"),
+        ("CASE 1 WHEN 1 THEN event ELSE seats END", "event"),
+        ("coalesce(seats + NULL, event)", "event"),
+        ("event + (1 + 1)", "event + 2"),
+        ("NOT event <= 1", "event > 1"),
+        ("true = (event > 1)", "event > 1"),
+        ("event > 1 OR (false AND seats > 1)", "event > 1"),
+    ],
+)
+def test_rollup_refuses_keys_that_postgresql_folds_into_one(fetch_rows, first_key, second_key):
+    keys = f"{first_key}, {second_key}"
+    with pytest.raises(psycopg.NotSupportedError, match="with ROLLUP"):
+        fetch_rows(f"SELECT {keys}, count(*) FROM purchases GROUP BY ROLLUP ({keys}) ORDER BY 2, 1, 3")
 
 
 @pytest.mark.parametrize(

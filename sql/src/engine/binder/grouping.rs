@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema};
+use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::expr::{Exists, InSubquery, WindowFunction};
-use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan, SortExpr, Window, WindowFrameUnits, lit};
+use datafusion::logical_expr::{Case, Expr, GroupingSet, LogicalPlan, SortExpr, Window, WindowFrameUnits, lit};
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr, Select};
 
 use super::names::{Label, Namespace};
@@ -69,6 +69,7 @@ impl Binder<'_> {
         let key_columns = self.names.append_columns(&mut input, key_values)?;
         if set_lengths.len() > 1 {
             check_dependent_keys(&keys, &key_columns, &input_schema, namespace)?;
+            check_foldable_keys(&keys)?;
         }
         for value in values.iter_mut().chain(&mut condition) {
             *value = replace_keys(std::mem::take(value), &keys, &key_columns, &input_schema, namespace)?;
@@ -213,6 +214,29 @@ fn check_dependent_keys(
         {
             return refuse(
                 "with ROLLUP, a key that is a copy of another key, or a condition on other keys, is not supported",
+            );
+        }
+    }
+    Ok(())
+}
+
+/// PostgreSQL folds constants and negations after it has bound the keys. If two then are equal, it sorts by only one,
+/// although a subtotal makes the other NULL.
+fn check_foldable_keys(keys: &[Expr]) -> Result<()> {
+    let is_foldable = |part: &Expr| match part {
+        Expr::Not(_) | Expr::Literal(ScalarValue::Null | ScalarValue::Boolean(_), _) => true,
+        Expr::Case(Case { expr: Some(operand), .. }) => !operand.any_column_refs(),
+        Expr::Case(case) => case.when_then_expr.iter().any(|(condition, _)| !condition.any_column_refs()),
+        _ => !is_literal(part) && !part.any_column_refs(),
+    };
+    for key in keys {
+        check_limits()?;
+        let columns = key.column_refs();
+        if key.exists(|part| Ok(is_foldable(part)))?
+            && keys.iter().any(|other| other != key && !other.column_refs().is_disjoint(&columns))
+        {
+            return refuse(
+                "with ROLLUP, a key with NOT, NULL, a boolean or a constant expression cannot share a column with another key",
             );
         }
     }
