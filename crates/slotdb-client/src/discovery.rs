@@ -114,7 +114,7 @@ impl Client {
         }
         self.outputs.extend(self.link.get_connection_id().map(ClientOutput::Disconnect));
         let handshake_duration = (now + MAX_CONNECT_TIMEOUT) - deadline;
-        self.link.adopt_connection(connection_id, address, handshake_duration);
+        self.link.adopt_connection(now, connection_id, address, handshake_duration);
     }
 
     /// Within a round of the addresses, a failure starts the next attempt at once.

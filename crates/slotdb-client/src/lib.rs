@@ -226,6 +226,7 @@ impl Client {
 
     /// Part of a message has arrived, or a blocked write has advanced: the node is alive.
     pub fn handle_progress(&mut self, now: Instant, connection_id: ConnectionId) {
+        self.end_silence(connection_id);
         if self.is_current(connection_id)
             && let Some(liveness) = self.link.get_liveness()
         {
@@ -239,17 +240,10 @@ impl Client {
     }
 
     pub fn handle_closed(&mut self, now: Instant, connection_id: ConnectionId, reason: CloseReason) {
-        if self.is_current(connection_id) {
-            if self.link.learned_address.is_some() && !self.link.is_writable() {
-                self.discovery.delay_next_attempt(now);
-            }
-            self.cancel_relocation();
-            self.pending.requeue_in_flight();
-            if let Some(denial) = self.link.handle_closed(now, reason)
-                && self.discovery.confirm_denial(&denial)
-            {
-                self.fail_waiting_requests(&denial);
-            }
+        if self.link.get_silent_id() == Some(connection_id) {
+            self.close_silent_connection();
+        } else if self.is_current(connection_id) {
+            self.handle_current_closed(now, reason);
         } else {
             self.handle_learned_closed(now, connection_id);
             self.handle_secondary_closed(connection_id);
@@ -277,13 +271,16 @@ impl Client {
             self.pending.set_phase(request_id, Phase::Queued);
         }
         self.pending.requeue_delayed(now);
-        let expects_delays = self.pending.send_queue.expects_delays();
-        self.link.get_liveness().into_iter().for_each(|liveness| liveness.expects_delays = expects_delays);
+        if self.link.get_silent_deadline() <= now {
+            self.close_silent_connection();
+        }
         if let Some(connection_id) = self.link.get_connection_id()
             && let Some(reason) = self.link.check_timeouts(now, self.pending.is_response_expected())
         {
-            self.outputs.push_back(ClientOutput::Disconnect(connection_id));
-            self.handle_closed(now, connection_id, CloseReason::Failed(reason.to_owned()));
+            if !self.link.keep_silent_connection(now) {
+                self.outputs.push_back(ClientOutput::Disconnect(connection_id));
+            }
+            self.handle_current_closed(now, CloseReason::Failed(reason.to_owned()));
         }
         self.advance_relocation(now);
         self.advance_watches(now);
@@ -328,6 +325,9 @@ impl Client {
         if let Some(message) = self.link.poll_control_message().or_else(|| self.watches.poll_close(connection_id)) {
             return Some((connection_id, message));
         }
+        if self.link.get_silent_id().is_some() {
+            return None;
+        }
         let request_id = self.pending.send_queue.find_sendable(now, self.limits.max_in_flight_requests);
         let request = request_id.and_then(|request_id| self.pending.get_mut(request_id));
         let is_read = request.is_some_and(|request| matches!(request.body, Body::Read { .. }));
@@ -349,6 +349,7 @@ impl Client {
         self.pending
             .get_deadline()
             .min(link_deadline)
+            .min(self.link.get_silent_deadline())
             .min(self.relocation.get_deadline())
             .min(self.coalescer.get_deadline())
             .min(self.watches.get_deadline())
@@ -366,6 +367,37 @@ impl Client {
     /// Whether [`Self::poll_transmit`] serves `connection_id`. Otherwise [`Self::poll_secondary_transmit`] does.
     pub fn is_current(&self, connection_id: ConnectionId) -> bool {
         self.link.get_connection_id() == Some(connection_id)
+    }
+
+    fn handle_current_closed(&mut self, now: Instant, reason: CloseReason) {
+        if self.link.learned_address.is_some() && !self.link.is_writable() {
+            self.discovery.delay_next_attempt(now);
+        }
+        self.cancel_relocation();
+        if self.link.get_silent_id().is_none() {
+            self.pending.requeue_in_flight();
+        }
+        if let Some(denial) = self.link.handle_closed(now, reason)
+            && self.discovery.confirm_denial(&denial)
+        {
+            self.fail_waiting_requests(&denial);
+        }
+    }
+
+    /// `connection_id` has answered. If it is the silent connection or its replacement, the other is closed.
+    fn end_silence(&mut self, connection_id: ConnectionId) {
+        match self.link.get_silent_id() {
+            Some(silent_id) if silent_id == connection_id => {
+                self.outputs.extend(self.link.restore_silent_connection().map(ClientOutput::Disconnect));
+            }
+            Some(_) if self.is_current(connection_id) => self.close_silent_connection(),
+            _ => {}
+        }
+    }
+
+    fn close_silent_connection(&mut self) {
+        self.outputs.extend(self.link.take_silent_id().map(ClientOutput::Disconnect));
+        self.pending.requeue_in_flight();
     }
 
     fn release_held_writes(&mut self) {

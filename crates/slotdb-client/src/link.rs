@@ -3,6 +3,9 @@
 //! The given nodes are tried in a cyclic order that is random for each client. A round is one failure on
 //! every node; each round without a served request doubles the connect timeout and the backoff. Each failure doubles
 //! the ping timeout, since the next node has just answered a handshake, and is busy with the failed node's clients.
+//!
+//! A node that misses a ping may only be slow. Its connection becomes *silent*: it keeps its requests and watches,
+//! while the next connection carries only a ping. The first of the two that answers gets the client.
 
 use std::time::Duration;
 
@@ -13,7 +16,7 @@ use slotdb_format::wire::{CLOCK_REPORT_INTERVAL, ClientRequest};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::liveness::Liveness;
-use super::liveness::{MAX_PING_TIMEOUT, PING_TIMEOUT};
+use super::liveness::{MAX_PING_TIMEOUT, PING_DELAY, PING_TIMEOUT};
 use super::{Client, ClientOutput, CloseReason, RefusalReason};
 
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_millis(150);
@@ -34,6 +37,9 @@ pub(super) struct Link {
     /// Of this link or of a secondary connection.
     newest_connection_id: ConnectionId,
     state: State,
+    silent: Option<SilentConnection>,
+    /// [`Liveness::busy_until`] of the last connection that was open.
+    busy_until: Instant,
     /// Whether the open connection has carried [`ClientRequest::Subscribe`].
     is_subscribed: bool,
     pub discovers_nodes: bool,
@@ -56,6 +62,19 @@ pub(super) struct Link {
     /// The latest attempts in a row that were denied, and whether any has ever ended with [`CloseReason::Replaced`].
     denial_count: usize,
     is_replaced: bool,
+}
+
+/// The fields of [`Link`] as they were when its ping timed out.
+struct SilentConnection {
+    connection_id: ConnectionId,
+    liveness: Box<Liveness>,
+    cursor: usize,
+    learned_address: Option<String>,
+    is_subscribed: bool,
+    is_watching_nodes: bool,
+    failure_count: usize,
+    /// When it is closed although no other node has answered.
+    deadline: Instant,
 }
 
 #[derive(Clone)]
@@ -101,6 +120,8 @@ impl Link {
             connection_id: ConnectionId(0),
             newest_connection_id: ConnectionId(0),
             state: State::Closed { backoff_end: Instant::default() },
+            silent: None,
+            busy_until: Instant::default(),
             is_subscribed: false,
             discovers_nodes: false,
             last_clock_report: None,
@@ -170,23 +191,85 @@ impl Link {
 
     pub fn handle_connected(&mut self, now: Instant) {
         if let State::Connecting { start, .. } = self.state {
-            self.state = State::Open { liveness: Box::new(Liveness::new(now - start)), drain_deadline: None };
+            self.open_connection(now, now - start);
             (self.denial, self.failed_handshake_count) = (None, 0);
         }
     }
 
     /// Opens the link with a connection to a learned node.
-    pub fn adopt_connection(&mut self, connection_id: ConnectionId, address: String, handshake_duration: Duration) {
-        self.state = State::Open { liveness: Box::new(Liveness::new(handshake_duration)), drain_deadline: None };
+    pub fn adopt_connection(
+        &mut self,
+        now: Instant,
+        connection_id: ConnectionId,
+        address: String,
+        handshake_duration: Duration,
+    ) {
         (self.connection_id, self.learned_address, self.denial) = (connection_id, Some(address), None);
+        self.open_connection(now, handshake_duration);
+    }
+
+    fn open_connection(&mut self, now: Instant, handshake_duration: Duration) {
+        let mut liveness = Box::new(Liveness::new(handshake_duration));
+        liveness.busy_until = self.busy_until;
+        // Other threads run a node's handshakes, so only a pong shows that it is less busy than the silent one.
+        if self.silent.is_some() {
+            liveness.queue_ping(now, PING_DELAY + self.get_ping_timeout());
+        }
+        self.state = State::Open { liveness, drain_deadline: None };
+    }
+
+    pub fn get_silent_id(&self) -> Option<ConnectionId> {
+        self.silent.as_ref().map(|silent| silent.connection_id)
+    }
+
+    /// Keeps the open connection as the silent one, before [`Self::handle_closed`] selects the next node. Returns
+    /// `false` if it must be closed instead.
+    pub fn keep_silent_connection(&mut self, now: Instant) -> bool {
+        let deadline = now + (MAX_PING_TIMEOUT - self.get_ping_timeout());
+        let State::Open { liveness, drain_deadline: None } = &self.state else { return false };
+        let is_kept = self.silent.is_none() && deadline > now;
+        if is_kept {
+            self.silent = Some(SilentConnection {
+                connection_id: self.connection_id,
+                liveness: liveness.clone(),
+                cursor: self.cursor,
+                learned_address: self.learned_address.clone(),
+                is_subscribed: self.is_subscribed,
+                is_watching_nodes: self.is_watching_nodes,
+                failure_count: self.failure_count,
+                deadline,
+            });
+        }
+        is_kept
+    }
+
+    /// Makes the silent connection current again. Returns the connection that was to replace it.
+    pub fn restore_silent_connection(&mut self) -> Option<ConnectionId> {
+        let (silent, replacement_id) = (self.silent.take()?, self.get_connection_id());
+        self.state = State::Open { liveness: silent.liveness, drain_deadline: None };
+        (self.connection_id, self.cursor, self.learned_address) =
+            (silent.connection_id, silent.cursor, silent.learned_address);
+        (self.is_subscribed, self.is_watching_nodes) = (silent.is_subscribed, silent.is_watching_nodes);
+        (self.failure_count, self.last_failure) = (silent.failure_count, None);
+        (self.failed_handshake_count, self.denial_count, self.denial) = (0, 0, None);
+        replacement_id
+    }
+
+    pub fn take_silent_id(&mut self) -> Option<ConnectionId> {
+        self.silent.take().map(|silent| silent.connection_id)
+    }
+
+    pub fn get_silent_deadline(&self) -> Instant {
+        self.silent.as_ref().map_or(Instant::NEVER, |silent| silent.deadline)
     }
 
     /// The next subscription or ping for the open connection.
     pub fn poll_control_message(&mut self) -> Option<ClientRequest> {
-        if !std::mem::replace(&mut self.is_subscribed, true) {
+        let is_current = self.silent.is_none();
+        if is_current && !std::mem::replace(&mut self.is_subscribed, true) {
             return Some(ClientRequest::Subscribe { is_movable: self.get_node_count() > 1 });
         }
-        if self.discovers_nodes && !std::mem::replace(&mut self.is_watching_nodes, true) {
+        if is_current && self.discovers_nodes && !std::mem::replace(&mut self.is_watching_nodes, true) {
             return Some(ClientRequest::WatchNodes);
         }
         self.get_liveness()?.take_queued_ping().then_some(ClientRequest::Ping)
@@ -290,6 +373,9 @@ impl Link {
     pub fn handle_closed(&mut self, now: Instant, reason: CloseReason) -> Option<RefusalReason> {
         let was_drained = matches!(self.state, State::Open { drain_deadline: Some(_), .. });
         self.failed_handshake_count += usize::from(!self.is_open());
+        if let State::Open { liveness, .. } = &self.state {
+            self.busy_until = liveness.busy_until;
+        }
         self.state = State::Closed { backoff_end: now };
         self.cursor = (self.cursor + 1) % self.node_order.len();
         (self.is_subscribed, self.is_watching_nodes) = (false, false);

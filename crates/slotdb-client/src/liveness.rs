@@ -8,7 +8,7 @@ use std::time::Duration;
 use slotdb_format::time::Instant;
 
 /// Silence after which a ping is sent.
-const PING_DELAY: Duration = Duration::from_millis(50);
+pub(super) const PING_DELAY: Duration = Duration::from_millis(50);
 /// With the silence before the ping, a client leaves a paused leader before its successor's first commit.
 pub(super) const PING_TIMEOUT: Duration = Duration::from_millis(50);
 pub(super) const MAX_PING_TIMEOUT: Duration = PING_TIMEOUT.saturating_mul(32);
@@ -24,9 +24,8 @@ const LARGE_REQUEST_BYTES: usize = 32 << 10;
 const UPLOAD_BYTES_PER_MICROSECOND: usize = 10;
 const MAX_UPLOAD_ALLOWANCE: Duration = Duration::from_secs(1);
 
+#[derive(Clone)]
 pub(super) struct Liveness {
-    /// The ping timeout is then at least the longest silence before a ping.
-    pub expects_delays: bool,
     ping_state: PingState,
     is_ping_queued: bool,
     /// When the oldest unanswered ping was queued.
@@ -36,7 +35,7 @@ pub(super) struct Liveness {
     /// When a request was last sent while no other was in flight.
     first_sent_at: Option<Instant>,
     /// When every late pong is forgotten. A node that answers late is busy, and moving its clients would add to its work.
-    busy_until: Instant,
+    pub busy_until: Instant,
     /// When the large requests sent so far should have reached the node.
     upload_end: Instant,
     /// When the first and the latest part of a message crossed the connection, in either direction, since a request
@@ -55,7 +54,6 @@ impl Liveness {
     pub fn new(handshake_duration: Duration) -> Self {
         let (ping_state, upload_end) = (PingState::Idle, Instant::default());
         Self {
-            expects_delays: false,
             ping_state,
             is_ping_queued: false,
             ping_time: None,
@@ -125,19 +123,12 @@ impl Liveness {
     /// Returns `false` once a ping is unanswered for `ping_timeout` or twice the delay of recent pings, plus two round trips.
     /// A transfer raises `ping_timeout` to the time that another connection would need to repeat it.
     pub fn check_responsive(&mut self, now: Instant, ping_timeout: Duration) -> bool {
-        let ping_timeout = if self.expects_delays { ping_timeout.max(get_max_ping_delay()) } else { ping_timeout };
         let transfer_duration = self.transfer_times.map_or(Duration::ZERO, |(first, latest)| latest - first);
         let ping_timeout = transfer_duration.clamp(ping_timeout, MAX_PING_TIMEOUT);
         match self.ping_state {
             _ if now < self.get_deadline() => {}
             PingState::Idle => {}
-            PingState::Waiting { .. } => {
-                self.is_ping_queued = true;
-                self.ping_time.get_or_insert(now);
-                let queueing = (self.busy_until - now) / PONG_DELAY_RETENTION_FACTOR;
-                let deadline = now.max(self.upload_end) + ping_timeout.max(queueing * 2) + self.round_trip * 2;
-                self.ping_state = PingState::Pinged { deadline, is_extended: false };
-            }
+            PingState::Waiting { .. } => self.queue_ping(now, ping_timeout),
             // The pong may be waiting in the socket. One extension bounds the delay on a busy client.
             PingState::Pinged { deadline, is_extended: false } if is_stalled(now, deadline) => {
                 self.ping_state = PingState::Pinged { deadline: now + ping_timeout, is_extended: true };
@@ -145,6 +136,14 @@ impl Liveness {
             PingState::Pinged { .. } => return false,
         }
         true
+    }
+
+    pub fn queue_ping(&mut self, now: Instant, ping_timeout: Duration) {
+        self.is_ping_queued = true;
+        self.ping_time.get_or_insert(now);
+        let queueing = (self.busy_until - now) / PONG_DELAY_RETENTION_FACTOR;
+        let deadline = now.max(self.upload_end) + ping_timeout.max(queueing * 2) + self.round_trip * 2;
+        self.ping_state = PingState::Pinged { deadline, is_extended: false };
     }
 
     pub fn take_queued_ping(&mut self) -> bool {

@@ -22,6 +22,7 @@ const REFUSALS_PER_FAILOVER: usize = 20;
 
 impl Client {
     pub fn handle_response(&mut self, now: Instant, connection_id: ConnectionId, response: ClientResponse) {
+        self.end_silence(connection_id);
         if !self.is_current(connection_id) && !self.handle_secondary_response(now, connection_id, &response) {
             return;
         }

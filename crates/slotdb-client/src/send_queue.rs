@@ -134,11 +134,6 @@ impl SendQueue {
         self.bulk_window = if backlog_age > RateLimits::MAX_INTERVAL / 2 { INITIAL_WINDOW } else { usize::MAX };
     }
 
-    /// Whether the cluster is or has just been overloaded. Pings and moves to other nodes would then add to its work.
-    pub fn expects_delays(&self) -> bool {
-        self.rate_limits != RateLimits::default()
-    }
-
     /// The current connection has been replaced.
     pub fn inherit_rate_limits(&mut self) {
         self.are_rate_limits_inherited = self.rate_limits != RateLimits::default();
@@ -237,7 +232,10 @@ impl SendQueue {
     pub fn get_expected_latency(&self) -> Option<Duration> {
         let is_only_bulk = self.in_flight_count + self.stored_in_flight_count == self.bulk_in_flight_count;
         let usual_latency = if is_only_bulk { self.bulk_latency } else { Duration::ZERO };
-        self.has_in_flight().then(|| if self.expects_delays() { get_max_ping_delay() } else { usual_latency })
+        // Thousands of connections may wait for their turns, and their pings would add to the node's work.
+        let has_urgent_write = self.in_flight_count > self.without_cost_in_flight_count + self.bulk_in_flight_count;
+        let is_limited = !self.rate_limits.read_interval.is_zero() && !has_urgent_write;
+        self.has_in_flight().then(|| if is_limited { get_max_ping_delay() } else { usual_latency })
     }
 
     /// One outlier does not delay a ping.

@@ -195,9 +195,9 @@ impl Client {
         }
     }
 
-    /// Interrupts the open watches if their connection is no longer the current one.
+    /// Interrupts the open watches if their connection is neither the current nor the silent one.
     fn follow_connection(&mut self) {
-        let connection_id = self.link.get_connection_id();
+        let connection_id = self.link.get_silent_id().or(self.link.get_connection_id());
         if std::mem::replace(&mut self.watches.connection_id, connection_id) != connection_id {
             if !is_planted(PlantedBug::WatchSurvivesConnection) {
                 self.close_open_watches();

@@ -53,6 +53,63 @@ fn node_that_answers_pings_late_gets_more_time() {
 }
 
 #[test]
+fn late_pong_cancels_the_move_and_prevents_the_next() {
+    for accepts_connections in [false, true] {
+        let mut scenario = Scenario { answers_first_ping: false, ..Scenario::new() };
+        let (started, _) = scenario.send_transaction();
+        let first_id = scenario.connection_id;
+        scenario.accepts_connections = accepts_connections;
+        for _ in 0..20 {
+            for _ in 0..20 {
+                scenario.advance_ms(10);
+                assert!(scenario.take_messages().iter().all(|message| *message == ClientRequest::Ping));
+            }
+            scenario.client.handle_response(scenario.now, first_id, ClientResponse::Pong);
+        }
+        assert_eq!((scenario.node_indexes.len(), &scenario.disconnected_ids[..]), (2, &[scenario.connection_id][..]));
+        scenario.connection_id = first_id;
+        scenario.refuse_intent(started, Refusal::Overloaded);
+        assert_eq!(scenario.get_result(started), Some(&Err(RefusalReason::Overloaded.into())));
+    }
+}
+
+#[test]
+fn silent_connection_ends_with_its_socket_or_after_the_longest_ping_timeout() {
+    for is_reset in [false, true] {
+        let mut scenario = Scenario::new();
+        let (started, submission) = scenario.send_transaction();
+        let first_id = scenario.connection_id;
+        scenario.accepts_connections = false;
+        scenario.advance_ms(1649);
+        assert!(!scenario.disconnected_ids.contains(&first_id));
+        match is_reset {
+            true => scenario.client.handle_closed(scenario.now, first_id, CloseReason::Failed("reset".to_owned())),
+            false => scenario.advance_ms(1),
+        }
+        scenario.client.handle_connected(scenario.now, scenario.connection_id);
+        assert_eq!(scenario.take_submissions(), [(submission, Route::Log)]);
+        scenario.refuse_intent(started, Refusal::PermissionDenied("writes".into()));
+        assert!(matches!(scenario.get_result(started), Some(Err(ClientError::OutcomeUnknown { .. }))));
+    }
+}
+
+#[test]
+fn delay_of_pongs_outlasts_its_connection() {
+    let mut scenario = Scenario::new();
+    let (started, _) = scenario.send_transaction();
+    for round_trip_ms in [40, 70, 130] {
+        scenario.advance_ms(50 + round_trip_ms);
+        scenario.respond(ClientResponse::Pong);
+    }
+    scenario.reset_connection();
+    scenario.take_messages();
+    scenario.commit_intent(started, 1);
+    scenario.send_transaction();
+    scenario.advance_ms(250);
+    assert_eq!(scenario.node_indexes.len(), 2);
+}
+
+#[test]
 fn one_late_pong_does_not_delay_a_later_failover() {
     let mut scenario = Scenario::new();
     let (started, _) = scenario.send_transaction();

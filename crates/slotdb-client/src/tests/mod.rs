@@ -23,6 +23,8 @@ struct Scenario {
     now: Instant,
     /// Whether a connection attempt succeeds at once, or else stays pending.
     accepts_connections: bool,
+    /// Whether the replacement of a silent connection answers its first ping at once.
+    answers_first_ping: bool,
     connection_id: ConnectionId,
     /// The node of each connection attempt.
     node_indexes: Vec<usize>,
@@ -41,6 +43,7 @@ impl Scenario {
             client: Client::new(ClientConfig { seed, origin_time: Default::default(), node_count, limits }),
             now: Instant(1_000_000),
             accepts_connections: true,
+            answers_first_ping: true,
             connection_id: ConnectionId(0),
             node_indexes: Vec::new(),
             learned_attempts: Vec::new(),
@@ -64,6 +67,10 @@ impl Scenario {
                     self.node_indexes.push(node_index);
                     if self.accepts_connections {
                         self.client.handle_connected(self.now, connection_id);
+                        if self.answers_first_ping && self.client.link.get_silent_id().is_some() {
+                            assert_eq!(self.take_messages(), [ClientRequest::Ping]);
+                            self.client.handle_response(self.now, connection_id, ClientResponse::Pong);
+                        }
                     }
                 }
                 ClientOutput::ConnectLearned { connection_id, address } => {

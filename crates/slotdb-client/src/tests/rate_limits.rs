@@ -128,10 +128,11 @@ fn backlog_starts_slowly_after_a_lost_connection() {
 }
 
 #[test]
-fn client_waits_longer_for_a_node_that_limits_it() {
-    for (read_interval_ms, expected_ms) in [(0, 100), (10, 400)] {
+fn client_waits_longer_for_a_node_that_limits_it_unless_a_hold_is_in_flight() {
+    for (read_interval_ms, has_hold, expected_ms) in [(0, false, 100), (10, false, 250), (10, true, 100)] {
         let mut scenario = Scenario::new();
-        scenario.start_request(create_hold());
+        scenario.start_gets(1);
+        has_hold.then(|| scenario.start_request(create_hold()));
         scenario.set_rate_limits(read_interval_ms, 0);
         let start = scenario.now;
         while scenario.disconnected_ids.is_empty() {
