@@ -99,6 +99,7 @@ impl Checkpointer {
         let pool = self.flush_queue.pool.clone();
         if let Some(newest_layer) = layers.last() {
             pool.segments.policy.observe_log(parent.cursor.head.time, newest_layer.get_catalog().get_cluster_version());
+            pool.segments.policy.request_repair(bucket, parent.cursor.get_role().mode == EpochMode::Copy).await?;
         }
         let max_run_count = self.engine.get_run_writer().get_config().max_run_count;
         let max_job_count = max_run_count.saturating_sub(parent.decode_manifest()?.runs.len());
@@ -167,8 +168,9 @@ impl Checkpointer {
 
         let max_loss =
             if cursor.get_role().mode == EpochMode::Copy { ValueLoss::MarkedByMirror } else { ValueLoss::Marked };
-        written.state.value_loss =
-            if pool.segments.policy.has_declared_loss() { max_loss } else { written.state.value_loss.min(max_loss) };
+        let marker_time = pool.segments.policy.find_last_marker_time();
+        written.state.value_loss = marker_time.map_or(written.state.value_loss.min(max_loss), |_| max_loss);
+        written.state.last_marker_time = written.state.last_marker_time.max(marker_time.unwrap_or_default());
         check_generations(&parent, &written.state)?;
         if written.state.tables != parent.engine.tables {
             history.tables_changed_at = cursor.head.position;

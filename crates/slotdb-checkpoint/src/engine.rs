@@ -175,6 +175,7 @@ fn create_state(
         next_due_at,
         has_hashed_keys: parent.engine.has_hashed_keys,
         value_loss: parent.engine.value_loss,
+        last_marker_time: parent.engine.last_marker_time,
     }
 }
 

@@ -22,6 +22,9 @@ use crate::segment_fetcher::read_groups;
 /// How long a segment must stay missing or damaged before its values count as lost. Its writer, or the object, may return
 /// meanwhile. It is shorter than the time after which a node that publishes nothing loses checkpoint duty.
 pub const SEGMENT_LOSS_TIMEOUT: Duration = Duration::from_secs(45);
+/// An empty object in a mirror. Its checkpointer writes it after a miss, and the primary's leader deletes it once it has
+/// repaired every segment that it can.
+pub const REPAIR_REQUEST_PATH: &str = "repair-request";
 /// One interval between two misses counts for at most this part of the timeout, since nothing was observed during it.
 const MAX_INTERVAL_DIVISOR: u32 = 4;
 
@@ -47,6 +50,11 @@ impl MissDurations {
         let (missed_at, duration) = self.0.entry(name).or_insert((now, Duration::ZERO));
         *duration += (now - std::mem::replace(missed_at, now)).min(SEGMENT_LOSS_TIMEOUT / MAX_INTERVAL_DIVISOR);
         *duration >= SEGMENT_LOSS_TIMEOUT
+    }
+
+    /// As [`Self::record_miss`], for a miss that does not count.
+    pub fn has_timed_out(&self, name: SegmentName) -> bool {
+        self.0.get(&name).is_some_and(|(_, duration)| *duration >= SEGMENT_LOSS_TIMEOUT)
     }
 
     /// Forgets the segments for which `is_obsolete` is true.

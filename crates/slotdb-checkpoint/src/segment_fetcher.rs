@@ -13,14 +13,18 @@ use futures::future::{BoxFuture, Shared, ready};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use slotdb_format::codec::DecodeError;
+use slotdb_format::codec::{DecodeError, PREFIX_BYTES};
 use slotdb_format::model::Value;
-use slotdb_format::segment::{SegmentError, SegmentName, ValueReference, decode_values};
+use slotdb_format::segment::{
+    SegmentError, SegmentName, ValueReference, decode_replacement, decode_values, find_replacement_length,
+};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::segments::SegmentReader;
 use slotdb_lsm::table::ReadPriority;
 
+use crate::late_copies::LateCopies;
 use crate::ports::{ArchiveStore, StorageError};
+use crate::record::CheckpointRecord;
 
 /// For one call. A flush of 256 MiB reads about 1,000 segments.
 const MAX_CONCURRENT_READS: usize = 128;
@@ -40,6 +44,7 @@ pub struct SegmentFetcher {
     peers: OnceLock<SegmentPeers>,
     copy_search: OnceLock<CopySearch>,
     cache: Mutex<RangeCache>,
+    late_copies: Mutex<Vec<LateCopies>>,
 }
 
 /// Whole segments of this node, and ranges of others that a request has needed. Past its limit the oldest go, since a
@@ -54,7 +59,13 @@ struct RangeCache {
 impl SegmentFetcher {
     pub fn new(store: Arc<dyn ArchiveStore>, cache_bytes: u64) -> Arc<Self> {
         let cache = Mutex::new(RangeCache { max_bytes: cache_bytes, ..RangeCache::default() });
-        Arc::new(Self { store, peers: OnceLock::new(), copy_search: OnceLock::new(), cache })
+        Arc::new(Self {
+            store,
+            peers: OnceLock::new(),
+            copy_search: OnceLock::new(),
+            cache,
+            late_copies: Mutex::default(),
+        })
     }
 
     /// Only the first call counts.
@@ -84,6 +95,30 @@ impl SegmentFetcher {
         let cache = self.cache.lock();
         let ranges = cache.segments.iter().flat_map(|(name, ranges)| ranges.iter().map(|(range, _)| (*name, range)));
         ranges.filter(|(_, range)| range.start == 0).map(|(name, range)| (name, range.end)).collect()
+    }
+
+    /// Drops the segments before `previous`, the checkpoint that this node knew before `record`. If one after `previous`
+    /// has recorded a loss, [`Self::take_late_copies`] gives the cached ranges that may have its values.
+    pub fn observe_checkpoint(&self, previous: &CheckpointRecord, record: &CheckpointRecord) {
+        let (time, last_marker_time) = (previous.cursor.head.time, record.engine.last_marker_time);
+        if last_marker_time >= time {
+            let cache = self.cache.lock();
+            let copy_range =
+                |(range, read): &(Range<u64>, RangeRead)| Some((range.start, read.clone().now_or_never()?.ok()?));
+            let segments = cache.segments.iter().take_while(|(name, _)| name.get_expiry() <= last_marker_time);
+            let segments = BTreeMap::from_iter(
+                segments.map(|(name, ranges)| (*name, ranges.iter().filter_map(copy_range).collect())),
+            );
+            if !segments.is_empty() {
+                let older_tables = previous.engine.tables.iter().copied().collect();
+                self.late_copies.lock().push(LateCopies { segments, older_tables });
+            }
+        }
+        self.evict_segments(time);
+    }
+
+    pub fn take_late_copies(&self) -> Vec<LateCopies> {
+        std::mem::take(&mut self.late_copies.lock())
     }
 
     /// Drops the segments whose names are before `time`.
@@ -123,6 +158,13 @@ impl SegmentFetcher {
             Err(error) => error,
         };
         self.cache.lock().remove_ranges(name, &range);
+        if matches!(error, SegmentError::Damaged(..)) {
+            match self.read_replacement(&references, priority).await {
+                Ok(Some(values)) => return Ok(values),
+                Ok(None) => {}
+                Err(read_error) => error = read_error,
+            }
+        }
         // Any other read waits for the checkpoint of that flush.
         let is_searched = priority == ReadPriority::Background && !matches!(error, SegmentError::Unavailable(_));
         let Some(copy_search) = self.copy_search.get().filter(|_| is_searched) else { return Err(error) };
@@ -141,6 +183,19 @@ impl SegmentFetcher {
         Err(error)
     }
 
+    /// The values of `references`, if a primary has replaced their segment in this bucket of its mirror.
+    async fn read_replacement(
+        &self,
+        references: &[ValueReference],
+        priority: ReadPriority,
+    ) -> Result<Option<Vec<Value>>, SegmentError> {
+        let read_start = |byte_count| read_stored_range(&*self.store, references[0].segment, 0..byte_count, priority);
+        let Some(byte_count) = find_replacement_length(&read_start(PREFIX_BYTES as u64).await?) else {
+            return Ok(None);
+        };
+        Ok(decode_replacement(&read_start(byte_count).await?, references))
+    }
+
     /// The read of a range that contains `range`, and its offset in the segment. Background work reads each range once
     /// and moves much data, so it fills no cache and asks no other node.
     fn start_read(&self, name: SegmentName, range: Range<u64>, priority: ReadPriority) -> (u64, RangeRead) {
@@ -157,11 +212,7 @@ impl SegmentFetcher {
             {
                 return Ok(bytes);
             }
-            store.read_prioritized_range(name.to_string(), stored_range, priority).await.map_err(|error| match error {
-                StorageError::Missing { .. } => SegmentError::Missing(name),
-                StorageError::Unavailable(message) => SegmentError::Unavailable(message),
-                error => SegmentError::Unavailable(error.to_string()),
-            })
+            read_stored_range(&*store, name, stored_range, priority).await
         };
         let read = read.boxed().shared();
         if !is_background {
@@ -169,6 +220,19 @@ impl SegmentFetcher {
         }
         (range.start, read)
     }
+}
+
+async fn read_stored_range(
+    store: &dyn ArchiveStore,
+    name: SegmentName,
+    range: Range<u64>,
+    priority: ReadPriority,
+) -> Result<Bytes, SegmentError> {
+    store.read_prioritized_range(name.to_string(), range, priority).await.map_err(|error| match error {
+        StorageError::Missing { .. } => SegmentError::Missing(name),
+        StorageError::Unavailable(message) => SegmentError::Unavailable(message),
+        error => SegmentError::Unavailable(error.to_string()),
+    })
 }
 
 impl SegmentReader for SegmentFetcher {
@@ -233,7 +297,7 @@ impl RangeCache {
 }
 
 /// `range` of a segment, of which `bytes` are those from `start`. `None` if they end before it does.
-fn select_range(bytes: &Bytes, start: u64, range: Range<u64>) -> Option<Bytes> {
+pub(crate) fn select_range(bytes: &Bytes, start: u64, range: Range<u64>) -> Option<Bytes> {
     bytes.get((range.start - start) as usize..(range.end - start) as usize).map(|part| bytes.slice_ref(part))
 }
 

@@ -24,7 +24,7 @@ pub const SEGMENTS_VERSION: u16 = 5;
 pub const MAX_FORMAT_VERSION: u16 = 6;
 
 const MAGIC: &[u8; 4] = b"SLDB";
-const PREFIX_BYTES: usize = 11;
+pub const PREFIX_BYTES: usize = 11;
 const CHECKSUM_BYTES: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,6 +152,11 @@ pub fn get_format_version(bytes: &[u8]) -> Result<u16, DecodeError> {
         Some(mut fields) => Ok(fields.get_u16_le()),
         None => Err(DecodeError::Malformed("it is not a slotdb object".to_owned())),
     }
+}
+
+/// The length of the envelope that starts with `prefix`, which is not verified. `None` if that is too short.
+pub(crate) fn get_envelope_length(prefix: &[u8]) -> Option<u64> {
+    Some(u64::from(prefix.get(PREFIX_BYTES - 4..PREFIX_BYTES)?.get_u32_le()) + (PREFIX_BYTES + CHECKSUM_BYTES) as u64)
 }
 
 /// Decodes the envelope at the start of `bytes`. Returns its body and its length.

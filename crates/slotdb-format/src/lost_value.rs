@@ -5,16 +5,32 @@
 
 use bytes::Bytes;
 
+use crate::codec::{append_value, take_value};
 use crate::model::{InvalidInput, Key, Value};
-use crate::segment::ValueReference;
+use crate::segment::{SegmentName, ValueReference};
 
 const MARKER_TAG: u8 = 0xFF;
 
-/// The marker for the value of `reference`: the tag, and the path of its segment, which is truncated or padded with spaces.
+/// The marker for the value of `reference`: the tag, the path of its segment, a space and its location, which are
+/// truncated or padded with spaces. Only tests put a value in a segment that is too small for all of that.
 pub fn create_lost_value(reference: &ValueReference) -> Value {
-    let mut bytes = [&[MARKER_TAG], reference.segment.to_string().as_bytes()].concat();
+    let prefix = [&[MARKER_TAG], format!("{} ", reference.segment).as_bytes()].concat();
+    let mut bytes = append_value(&reference.location, prefix);
     bytes.resize(reference.get_byte_count(), b' ');
     Value::Json(bytes.into())
+}
+
+/// The inverse of [`create_lost_value`]. `None` if `value` is no marker, or a truncated one.
+pub fn find_lost_reference(value: &Value) -> Option<ValueReference> {
+    let (path, location) = is_lost_value(value).then(|| split_marker(value))?;
+    let segment = SegmentName::parse_path(str::from_utf8(path).ok()?)?;
+    Some(ValueReference { segment, location: take_value(location).ok()?.0 })
+}
+
+/// The path, and the bytes after its space.
+fn split_marker(marker: &Value) -> (&[u8], &[u8]) {
+    let mut parts = marker.as_bytes()[1..].splitn(2, |byte| *byte == b' ');
+    (parts.next().unwrap_or_default(), parts.next().unwrap_or_default())
 }
 
 /// Whether the JSON value with the bytes `text` is a marker.
@@ -36,7 +52,7 @@ pub fn require_intact_value(table: &str, key: &Bytes, value: &Value) -> Result<(
 
 #[cold]
 fn create_loss_error(table: &str, key: &Bytes, marker: &Value) -> InvalidInput {
-    let (key, path) = (Key::from_encoded(key.clone()), String::from_utf8_lossy(marker.as_bytes()[1..].trim_ascii()));
+    let (key, path) = (Key::from_encoded(key.clone()), String::from_utf8_lossy(split_marker(marker).0));
     InvalidInput(format!(
         "the value of row {key} of table {table:?} was lost with object {path}; that row can only be overwritten or deleted"
     ))
@@ -45,7 +61,7 @@ fn create_loss_error(table: &str, key: &Bytes, marker: &Value) -> InvalidInput {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::segment::{SegmentName, ValueLocation};
+    use crate::segment::ValueLocation;
     use crate::time::Timestamp;
 
     #[test]
@@ -59,6 +75,10 @@ mod tests {
             let error = require_intact_value("seats", Key::from(7).as_bytes(), &marker).unwrap_err();
             assert!(error.0.contains(r#"row (7) of table "seats""#), "{error}");
             assert_eq!(error.0.contains(&format!("object {segment};")), byte_count >= 256);
+            assert_eq!(
+                find_lost_reference(&marker),
+                (byte_count >= 256).then_some(ValueReference { segment, location })
+            );
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Segments: temporary objects with the row values that log entries hold by reference. See `docs/design/segments.md`.
 //!
 //! ```text
-//! segment = envelope with an empty body | section of concatenated values...
+//! segment     = envelope with an empty body | section of concatenated values...
+//! replacement = envelope of [(ValueLocation, Value)]
 //! ```
 //!
 //! A segment does not contain its name, so the same bytes can be stored again under a later one.
@@ -12,7 +13,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::block::Extent;
-use crate::codec::{DecodeError, ObjectKind, SEGMENTS_VERSION, encode_object_of_version};
+use crate::codec::{
+    DecodeError, ObjectKind, SEGMENTS_VERSION, decode_object, encode_object_of_version, get_envelope_length,
+    get_format_version,
+};
+use crate::collections::HashMap;
 use crate::ids::NodeId;
 use crate::model::Value;
 use crate::section::{Compressor, create_extent, decode_section};
@@ -25,6 +30,8 @@ pub const SEGMENT_LIFETIME_MS: u64 = 10_000;
 pub const MAX_REFERENCED_BYTES: usize = 32 << 20;
 /// A block ends with the value that takes it to this size, and before a value of this size.
 const BLOCK_BYTES: usize = 16 << 10;
+/// The format version of the result of [`encode_replacement`].
+const REPLACEMENT_VERSION: u16 = 6;
 
 /// A name has one content. `Display` gives its path below the database's prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -134,6 +141,24 @@ pub fn encode_segment(values: &[Value]) -> (Bytes, Vec<ValueLocation>) {
     }
     // A cache keeps the object and accounts for its length.
     (object.into_boxed_slice().into(), locations)
+}
+
+/// The object that takes the name of a lost segment in a mirror. The primary's history has no value of a rejected write,
+/// so it cannot give the blocks themselves.
+pub fn encode_replacement(values: &[(ValueLocation, Value)]) -> Bytes {
+    encode_object_of_version(ObjectKind::Segment, REPLACEMENT_VERSION, &values)
+}
+
+/// The size of the object that starts with `prefix`, if that is a replacement and not a segment.
+pub fn find_replacement_length(prefix: &[u8]) -> Option<u64> {
+    get_envelope_length(prefix).filter(|_| get_format_version(prefix) == Ok(REPLACEMENT_VERSION))
+}
+
+/// The value of each of `references`. `None` if the replacement `object` is damaged, or lacks one of them.
+pub fn decode_replacement(object: &[u8], references: &[ValueReference]) -> Option<Vec<Value>> {
+    let values: Vec<(ValueLocation, Value)> = decode_object(ObjectKind::Segment, object).ok()?;
+    let values = HashMap::from_iter(values);
+    references.iter().map(|reference| values.get(&reference.location).cloned()).collect()
 }
 
 /// `stored` is the range `extent` of a segment.

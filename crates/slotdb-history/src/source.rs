@@ -23,13 +23,22 @@ pub(crate) struct HistorySource<B> {
     pub segments: Arc<SegmentFetcher>,
     pub records: RecentItems<(RetainedCheckpoint, Arc<CheckpointRecord>)>,
     newest: Mutex<Arc<CheckpointRecord>>,
+    /// Makes `segments` observe the checkpoints in their order.
+    eviction_lock: Mutex<()>,
 }
 
 impl<B: HistoryBucket> HistorySource<B> {
     pub fn new(client: B) -> Self {
         let reader = ArchiveReader::with_cache(Arc::new(client.clone()), ARCHIVE_CACHE_BYTES);
         let segments = SegmentFetcher::new(Arc::new(client.clone()), 0);
-        Self { client, reader, segments, records: RecentItems::new(), newest: Mutex::default() }
+        Self {
+            client,
+            reader,
+            segments,
+            records: RecentItems::new(),
+            newest: Mutex::default(),
+            eviction_lock: Mutex::default(),
+        }
     }
 
     pub fn get_newest(&self) -> Arc<CheckpointRecord> {
@@ -40,9 +49,10 @@ impl<B: HistoryBucket> HistorySource<B> {
     pub fn observe_checkpoint(&self, record: Arc<CheckpointRecord>) {
         let mut newest = self.newest.lock();
         if record.number > newest.number {
-            let previous = std::mem::replace(&mut *newest, record);
+            let previous = std::mem::replace(&mut *newest, record.clone());
+            let _eviction_guard = self.eviction_lock.lock();
             drop(newest);
-            self.segments.evict_segments(previous.cursor.head.time);
+            self.segments.observe_checkpoint(&previous, &record);
         }
     }
 

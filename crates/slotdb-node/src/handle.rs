@@ -34,7 +34,6 @@ use crate::{Access, ClientLabel, NodeError, NodeOptions, Runtimes, Security, con
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the last messages and store requests may take after the state machine has stopped.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
-const LOCAL_BUFFER_BYTES: usize = 1 << 20;
 
 /// Checks the store, creates the database if the prefix is empty, and starts serving.
 ///
@@ -281,11 +280,7 @@ impl NodeHandle {
 
     /// An in-process client connection. It starts with the usual hello, and needs neither TLS nor a token.
     pub fn connect_local(&self) -> DuplexStream {
-        let context = &self.owner.0;
-        let (client_end, node_end) = tokio::io::duplex(LOCAL_BUFFER_BYTES);
-        let (grant, label) = (self.local_grant.clone(), self.local_label.clone());
-        context.spawn_client_task(connections::serve_local(context.clone(), node_end, grant, label));
-        client_end
+        connections::connect_local(&self.owner.0, self.local_grant.clone(), self.local_label.clone())
     }
 
     pub async fn get_status(&self) -> Result<NodeStatus, NodeError> {

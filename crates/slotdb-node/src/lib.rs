@@ -34,6 +34,7 @@ mod shared_cache;
 mod statistics;
 mod store_access;
 mod store_proxy;
+mod value_recovery;
 mod warming;
 mod watches;
 mod zonal;

@@ -153,7 +153,7 @@ async fn repair_mirror(mirror: Arc<MirrorClient>, segments: Arc<SegmentFetcher>)
     }
     if let Ok(opened) = mirror.open_for_writes(WitnessLocation::Mirror).await {
         let (client, mirror_id) = (opened.client.clone(), Some(mirror.get_mirror_id()));
-        SegmentRepair { client, segments, mirror_id }.run_rounds().await
+        SegmentRepair { client, segments, mirror_id }.run_rounds(|| false).await
     }
 }
 

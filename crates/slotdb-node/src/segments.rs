@@ -19,6 +19,7 @@ use crate::NodeError;
 use crate::context::Context;
 use crate::former_writers::FormerWriters;
 use crate::inputs::Event;
+use crate::value_recovery::recover_values;
 
 pub struct Segments {
     context: Arc<Context>,
@@ -36,6 +37,7 @@ impl Segments {
         let (peer_client, weak_context) = (context.peer_client.clone(), Arc::downgrade(&context));
         let (writers, runtime) = (FormerWriters::new(peer_client.clone()), context.runtimes.background.clone());
         context.spawn_task(&runtime, writers.clone().follow_members());
+        context.spawn_task(&runtime, recover_values(context.clone(), fetcher.clone()));
         let request_timeout = context.options.bucket.get_request_timeout();
         fetcher.set_copy_search(Box::new(move |name, range| {
             let former = runtime.spawn(writers.clone().read_copy(name, range.clone(), request_timeout));
@@ -50,10 +52,10 @@ impl Segments {
 
     pub fn start_job(&mut self, job: SegmentJob) {
         if self.threads.is_none() {
-            let (bucket, segments) = (self.context.options.bucket.clone(), self.fetcher.clone());
+            let (context, segments) = (self.context.clone(), self.fetcher.clone());
             let repair = async move {
-                SegmentRepair { client: ObjectClient::from_bucket(&bucket), segments, mirror_id: None }
-                    .run_rounds()
+                SegmentRepair { client: ObjectClient::from_bucket(&context.options.bucket), segments, mirror_id: None }
+                    .run_rounds(|| context.identity.seal.get().is_some())
                     .await
             };
             self.context.spawn_task(&self.context.runtimes.background, repair);

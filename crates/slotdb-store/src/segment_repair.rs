@@ -6,12 +6,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use slotdb_checkpoint::{CheckpointBucket, SEGMENT_LOSS_TIMEOUT, SegmentFetcher, StorageError, read_newest};
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::log::EpochMode;
-use slotdb_format::segment::SEGMENT_DIRECTORY;
+use slotdb_format::segment::{SEGMENT_DIRECTORY, SegmentName};
 use slotdb_format::store::PutCondition;
 use slotdb_format::time::Timestamp;
 
@@ -20,6 +20,7 @@ use crate::ObjectClient;
 const ROUNDS_PER_LOSS_TIMEOUT: usize = 9;
 /// The bucket is listed once in this many rounds without a new checkpoint, so that a working database makes no listing.
 const ROUNDS_PER_LISTING: usize = 3;
+const MAX_CONCURRENT_REQUESTS: usize = 32;
 
 pub struct SegmentRepair {
     pub client: ObjectClient,
@@ -30,8 +31,9 @@ pub struct SegmentRepair {
 }
 
 impl SegmentRepair {
-    /// Runs until it is dropped. It sends no request while it has no segment.
-    pub async fn run_rounds(self) {
+    /// Runs until it is dropped. It sends no request while it has no segment. Once `is_sealed` returns `true`, no flush
+    /// will find a flipped bit and ask this node, so it compares the bytes of each segment and not only its size.
+    pub async fn run_rounds(self, is_sealed: impl Fn() -> bool) {
         let (mut checkpoint_time, mut stalled_count, mut newest_times) = (Timestamp(0), 0, VecDeque::new());
         loop {
             tokio::time::sleep(SEGMENT_LOSS_TIMEOUT / ROUNDS_PER_LOSS_TIMEOUT as u32).await;
@@ -40,7 +42,7 @@ impl SegmentRepair {
             checkpoint_time = self.read_checkpoint_time().await.unwrap_or(previous_time);
             stalled_count = if checkpoint_time == previous_time { stalled_count + 1 } else { 0 };
             if stalled_count % ROUNDS_PER_LISTING == ROUNDS_PER_LISTING - 1
-                && let Err(error) = self.repair_segments(checkpoint_time).await
+                && let Err(error) = self.repair_segments(checkpoint_time, is_sealed()).await
             {
                 tracing::debug!(%error, "cannot check this node's segments");
             }
@@ -54,24 +56,39 @@ impl SegmentRepair {
         }
     }
 
-    /// Checks the segments that were written after `checkpoint_time`.
-    async fn repair_segments(&self, checkpoint_time: Timestamp) -> Result<(), StorageError> {
+    /// Checks the segments that a batch after `checkpoint_time` may reference.
+    async fn repair_segments(&self, checkpoint_time: Timestamp, compares_bytes: bool) -> Result<(), StorageError> {
         let mut segments = self.segments.list_own_segments();
-        segments.retain(|(name, _)| name.time >= checkpoint_time);
+        segments.retain(|(name, _)| name.get_expiry() >= checkpoint_time);
         let Some((oldest, _)) = segments.first() else { return Ok(()) };
         let start_after = format!("{SEGMENT_DIRECTORY}/{:020}", oldest.time.0);
         let objects = self.client.list_objects(SEGMENT_DIRECTORY, Some(start_after));
         let sizes: HashMap<_, _> = objects.map_ok(|object| (object.path, object.byte_count)).try_collect().await?;
         // A segment may have been collected before the listing.
         let checkpoint_time = self.read_checkpoint_time().await?;
-        segments.retain(|(name, byte_count)| {
-            name.time >= checkpoint_time && sizes.get(&name.to_string()) != Some(byte_count)
-        });
-        for (name, byte_count) in segments {
-            if let Some(object) = self.segments.find_cached_range(name, 0..byte_count) {
-                self.client.put_object(&name.to_string(), object, PutCondition::Overwrite).await?;
-                tracing::warn!(segment = %name, mirror = self.mirror_id.is_some(), "wrote a missing or truncated segment again");
-            }
+        segments.retain(|(name, _)| name.get_expiry() >= checkpoint_time);
+        let repair = |(name, byte_count): (SegmentName, u64)| {
+            self.repair_segment(name, byte_count, sizes.get(&name.to_string()) == Some(&byte_count), compares_bytes)
+        };
+        stream::iter(segments).map(repair).buffer_unordered(MAX_CONCURRENT_REQUESTS).try_collect().await
+    }
+
+    /// `is_listed` says that the bucket has an object of that `name` and `byte_count`.
+    async fn repair_segment(
+        &self,
+        name: SegmentName,
+        byte_count: u64,
+        is_listed: bool,
+        compares_bytes: bool,
+    ) -> Result<(), StorageError> {
+        let (path, Some(object)) = (name.to_string(), self.segments.find_cached_range(name, 0..byte_count)) else {
+            return Ok(());
+        };
+        let is_intact = is_listed
+            && (!compares_bytes || self.client.get_object(&path).await?.is_some_and(|stored| stored.bytes == object));
+        if !is_intact {
+            self.client.put_object(&path, object, PutCondition::Overwrite).await?;
+            tracing::warn!(segment = %name, mirror = self.mirror_id.is_some(), "wrote a missing or damaged segment again");
         }
         Ok(())
     }

@@ -1,16 +1,22 @@
 //! When a checkpointer records that a segment is lost. Only its own attempts do, never a job on another node.
+//!
+//! Invariant: in a mirror, a miss counts only if it follows the primary's answer to a request for a repair.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::segment::SegmentName;
+use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_format::stored::witness::{Witness, WitnessStatus};
 use slotdb_format::time::Timestamp;
 
 use super::JobNetwork;
-use crate::lost_values::{LossPolicy, MissDurations};
+use crate::lost_values::{LossPolicy, MissDurations, REPAIR_REQUEST_PATH};
+use crate::ports::{CheckpointBucket, StorageError};
 
 pub(crate) struct FlushLossPolicy {
     /// A checkpointer without one has no clock, and records no loss.
@@ -18,13 +24,20 @@ pub(crate) struct FlushLossPolicy {
     durations: Mutex<MissDurations>,
     /// The log has raised the cluster version to one whose nodes all read a marker.
     is_marker_allowed: AtomicBool,
-    has_declared_loss: AtomicBool,
+    /// The latest expiry of a segment that was declared lost, or 0.
+    last_marker_time: AtomicU64,
+    /// Since the last call of [`Self::request_repair`].
+    has_miss: AtomicBool,
+    has_requested_repair: AtomicBool,
+    /// The primary of this mirror may have the values.
+    awaits_primary: AtomicBool,
 }
 
 impl FlushLossPolicy {
     pub fn new(network: Option<Arc<dyn JobNetwork>>) -> Self {
-        let (durations, is_marker_allowed, has_declared_loss) = Default::default();
-        Self { network, durations, is_marker_allowed, has_declared_loss }
+        let (durations, is_marker_allowed, last_marker_time) = Default::default();
+        let (has_miss, has_requested_repair, awaits_primary) = Default::default();
+        Self { network, durations, is_marker_allowed, last_marker_time, has_miss, has_requested_repair, awaits_primary }
     }
 
     /// `checkpoint_time` is the log time of the newest checkpoint, and `version` that of any committed entry.
@@ -33,18 +46,46 @@ impl FlushLossPolicy {
         self.is_marker_allowed.fetch_or(version >= ClusterVersion::V6, Relaxed);
     }
 
-    /// Whether a finished flush may have written a marker.
-    pub fn has_declared_loss(&self) -> bool {
-        self.has_declared_loss.load(Relaxed)
+    /// Call it before each attempt. `is_mirror` says that the newest checkpoint is that of a mirror. Its log does not grow
+    /// while the primary is silent, so it waits for an answer until it is promoted or removed.
+    pub async fn request_repair(&self, bucket: &impl CheckpointBucket, is_mirror: bool) -> Result<(), StorageError> {
+        self.awaits_primary.store(is_mirror, Relaxed);
+        if !(self.has_miss.swap(false, Relaxed) && is_mirror) {
+            self.has_requested_repair.store(false, Relaxed);
+        } else if !is_attached(bucket).await? {
+            self.awaits_primary.store(false, Relaxed);
+        } else if bucket.get_object(REPAIR_REQUEST_PATH).await?.is_none() {
+            bucket.put_object(REPAIR_REQUEST_PATH, Bytes::new(), PutCondition::Overwrite).await?;
+            self.awaits_primary.store(!self.has_requested_repair.swap(true, Relaxed), Relaxed);
+        }
+        Ok(())
     }
+
+    /// The latest log time of a marker that a finished flush may have written.
+    pub fn find_last_marker_time(&self) -> Option<Timestamp> {
+        Some(Timestamp(self.last_marker_time.load(Relaxed))).filter(|time| time.0 > 0)
+    }
+}
+
+/// A witness that is missing or damaged shows no promotion.
+async fn is_attached(mirror: &impl CheckpointBucket) -> Result<bool, StorageError> {
+    let witness = mirror
+        .get_object(&ObjectName::Witness.to_string())
+        .await?
+        .and_then(|object| Witness::decode(&object.bytes).ok());
+    Ok(witness.is_none_or(|witness| witness.status == WitnessStatus::Attached))
 }
 
 impl LossPolicy for FlushLossPolicy {
     fn record_miss(&self, name: SegmentName) -> bool {
         let Some(network) = &self.network else { return false };
-        let is_lost =
-            self.durations.lock().record_miss(name, network.read_clock()) && self.is_marker_allowed.load(Relaxed);
-        self.has_declared_loss.fetch_or(is_lost, Relaxed);
+        self.has_miss.store(true, Relaxed);
+        let has_timed_out = match self.awaits_primary.load(Relaxed) {
+            true => self.durations.lock().has_timed_out(name),
+            false => self.durations.lock().record_miss(name, network.read_clock()),
+        };
+        let is_lost = has_timed_out && self.is_marker_allowed.load(Relaxed);
+        self.last_marker_time.fetch_max(if is_lost { name.get_expiry().0 } else { 0 }, Relaxed);
         is_lost
     }
 }
@@ -53,7 +94,6 @@ impl LossPolicy for FlushLossPolicy {
 mod tests {
     use std::time::Duration;
 
-    use bytes::Bytes;
     use futures::executor::block_on;
     use futures::future::{BoxFuture, pending};
     use slotdb_format::ids::NodeId;

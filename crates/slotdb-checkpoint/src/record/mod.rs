@@ -5,6 +5,7 @@ mod legacy;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::{
@@ -49,7 +50,11 @@ impl CheckpointRecord {
                 // Also before the raise: an earlier release would take a marker for a value.
                 loss => {
                     let version = cluster_version.max(ClusterVersion::V6).to_number() as u16;
-                    encode_object_of_version(ObjectKind::Checkpoint, version, &(body, loss))
+                    encode_object_of_version(
+                        ObjectKind::Checkpoint,
+                        version,
+                        &(body, loss, self.engine.last_marker_time),
+                    )
                 }
             };
         }
@@ -65,13 +70,10 @@ impl CheckpointRecord {
             1 | 2 => (legacy::decode_record(version, bytes)?, Some(Timestamp(0))),
             FORMAT_VERSION | HASHED_KEYS_VERSION => decode_object(ObjectKind::Checkpoint, bytes)?,
             _ => {
-                let (mut record, next_due_at, extension, value_loss): (Self, _, _, _);
-                ((record, next_due_at, has_hashed_keys, extension), value_loss) =
-                    match decode_object(ObjectKind::Checkpoint, bytes) {
-                        Err(DecodeError::Malformed(_)) => decode_object(ObjectKind::Checkpoint, bytes)?,
-                        body => (body?, ValueLoss::None),
-                    };
-                record.engine.value_loss = value_loss;
+                let (mut record, next_due_at, extension, value_loss, last_marker_time): (Self, _, _, _, _);
+                ((record, next_due_at, has_hashed_keys, extension), value_loss, last_marker_time) =
+                    decode_body_with_loss(bytes)?;
+                (record.engine.value_loss, record.engine.last_marker_time) = (value_loss, last_marker_time);
                 Arc::make_mut(&mut record.catalog).set_extension(extension);
                 (record, next_due_at)
             }
@@ -131,6 +133,18 @@ impl CheckpointRecord {
     }
 }
 
+/// The body may end before either of the two fields that follow it.
+fn decode_body_with_loss<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, ValueLoss, Timestamp), DecodeError> {
+    let kind = ObjectKind::Checkpoint;
+    match decode_object(kind, bytes) {
+        Err(DecodeError::Malformed(_)) => match decode_object(kind, bytes) {
+            Err(DecodeError::Malformed(_)) => decode_object(kind, bytes),
+            result => result.map(|(body, value_loss)| (body, value_loss, Timestamp(0))),
+        },
+        result => result.map(|body| (body, ValueLoss::None, Timestamp(0))),
+    }
+}
+
 /// The rows of one checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EngineState {
@@ -147,9 +161,12 @@ pub struct EngineState {
     /// A purge has hashed a key in these tables or in earlier ones. Format 4 stores it as the version of the envelope.
     #[serde(skip)]
     pub has_hashed_keys: bool,
-    /// From format 6 on, it ends the checkpoint unless it is `None`.
+    /// From format 6 on, it and the next field end the checkpoint unless it is `None`.
     #[serde(skip)]
     pub value_loss: ValueLoss,
+    /// No batch with a later log time has a marker that a checkpointer has written up to this checkpoint.
+    #[serde(skip)]
+    pub last_marker_time: Timestamp,
 }
 
 /// Whether these tables or earlier ones have had the marker of a lost value.
@@ -172,6 +189,7 @@ mod tests {
             let mut record = CheckpointRecord::default();
             Arc::make_mut(&mut record.catalog).apply_effect(&ClusterVersion::V5.to_effect());
             record.engine.value_loss = value_loss;
+            record.engine.last_marker_time = Timestamp(if value_loss == ValueLoss::None { 0 } else { 7 });
             assert_eq!(get_format_version(&record.encode()), Ok(expected));
             assert_eq!(CheckpointRecord::decode(record.number, &record.encode()), Ok(record));
         }

@@ -1,7 +1,7 @@
 //! A database of format 6 whose checkpoint and archive have the marker of a lost value.
 
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::process::Server;
 use crate::store::*;
@@ -29,17 +29,45 @@ fn stored_marker_fails_only_its_row_in_the_database_and_in_a_copy() {
 
 #[test]
 fn writer_that_is_paused_past_the_loss_timeout_saves_its_lost_segment() {
-    pause_writer_of_lost_segment(true);
+    let (store, [writer, successor], position) =
+        pause_writer_of_lost_segment(true, |writer| put_row(writer, &["orders", "1", "10"]));
+    writer.send_signal(Signal::CONT);
+    store.wait_for_checkpoint(&position);
+    assert_eq!(scan_values(&successor, &["orders"]), json!([10]));
 }
 
-/// A node that has never known the writer's address cannot tell that it is paused.
+/// A node that has never known the writer's address cannot tell that it is paused, so it records the loss.
 #[test]
-#[should_panic(expected = "was lost with object")]
-fn known_issue_paused_writer_that_the_checkpointer_has_never_known_saves_its_lost_segment() {
-    pause_writer_of_lost_segment(false);
+fn paused_writer_that_the_checkpointer_has_never_known_saves_its_lost_segment() {
+    // 256 bytes is the smallest value that a node with default settings puts in a segment.
+    let create_value = |code: usize| json!({"code": code, "text": "x".repeat(256 - r#"{"code":0,"text":""}"#.len())});
+    let (store, [writer, successor], position) = pause_writer_of_lost_segment(false, |writer| {
+        run_client(writer, &["create-index", "orders", "code", "code", "--unique"]);
+        let put_value = |key: usize| {
+            put_row(writer, &["orders", &key.to_string(), &create_value(key).to_string(), "--ttl-ms", "3600000"])
+        };
+        [1, 2, 3, 4].map(put_value)[3].clone()
+    });
+    store.wait_for_checkpoint(&position);
+    successor.run_client(&["get", "orders", "1"]).expect_error(LOSS_TEXT);
+    put_row(&successor, &["orders", "2", &create_value(9).to_string()]);
+    run_client(&successor, &["delete", "orders", "3"]);
+    // Its checkpoints give up the history of the lost rows.
+    run_client(&successor, &["purge", "--yes"]);
+    writer.send_signal(Signal::CONT);
+
+    wait_until("the writer has recovered the rows", || successor.run_client(&["scan", "orders"]).exit_code == Some(0));
+    drop(writer);
+    assert_eq!(scan_values(&successor, &["orders"]), json!([1, 9, 4].map(create_value)));
+    assert_eq!(scan_values(&successor, &["orders", "--index", "code"]), json!([1, 4, 9].map(create_value)));
+    assert!(run_client(&successor, &["get", "orders", "1"])[0]["expires_at_ms"].is_u64());
 }
 
-fn pause_writer_of_lost_segment(is_successor_running: bool) {
+/// Returns the writer, which is still paused after the loss timeout, its successor, and the result of `write_rows`.
+fn pause_writer_of_lost_segment(
+    is_successor_running: bool,
+    write_rows: impl FnOnce(&Server) -> Value,
+) -> (Store, [Server; 2], Value) {
     let store = Store::start();
     let start_node = |layer_age_ms: &str| {
         let arguments =
@@ -59,12 +87,10 @@ fn pause_writer_of_lost_segment(is_successor_running: bool) {
         wait_until("the nodes are linked", || has_follower(&writer) || has_follower(successor));
         std::thread::sleep(std::time::Duration::from_secs(3));
     }
-    let position = put_row(&writer, &["orders", "1", "10"]);
+    let position = write_rows(&writer);
     writer.send_signal(Signal::STOP);
     store.list_paths("segments").iter().for_each(|path| store.delete_object(path));
     let successor = successor.unwrap_or_else(|| start_node("100"));
     std::thread::sleep(slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT * 3 / 2);
-    writer.send_signal(Signal::CONT);
-    store.wait_for_checkpoint(&position);
-    assert_eq!(scan_values(&successor, &["orders"]), json!([10]));
+    (store, [writer, successor], position)
 }

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use slotdb::{ConnectOptions, Database, Error, Position};
 use slotdb_checkpoint::{CheckpointBucket, read_newest};
 use slotdb_emulator::{Fault, FaultKind};
+use slotdb_format::store::PutCondition;
 
 use crate::history::{create_secret, read_objects};
 use crate::process::{Output, SECRET_ACCESS_KEY, Server};
@@ -392,12 +393,36 @@ fn writer_stores_a_segment_again_that_only_the_mirror_has_lost() {
 }
 
 #[test]
-#[should_panic(expected = "was lost with object")]
-fn known_issue_primary_repairs_a_segment_of_the_mirror_after_its_writer_has_ended() {
+fn primary_repairs_a_segment_of_the_mirror_after_its_writer_has_ended() {
     let (regions, primary, position) = write_mirrored_segments("600000");
     drop(primary);
     delete_segments(&regions.west, MIRROR);
     assert_mirrored_values(&regions, &regions.start_primary_node(), &position, slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT);
+}
+
+/// The writer lists the mirror's segments, which shows no flipped bit.
+#[test]
+fn primary_repairs_a_damaged_segment_of_the_mirror() {
+    let (regions, primary, position) = write_mirrored_segments("600000");
+    let client = regions.west.open_client(MIRROR);
+    regions.west.runtime.block_on(async {
+        for object in client.list_objects("segments", None).try_collect::<Vec<_>>().await.unwrap() {
+            let mut bytes = client.get_object(&object.path).await.unwrap().unwrap().bytes.to_vec();
+            *bytes.last_mut().unwrap() ^= 1;
+            client.put_object(&object.path, bytes.into(), PutCondition::Overwrite).await.unwrap();
+        }
+    });
+    assert_mirrored_values(&regions, &primary, &position, Duration::ZERO);
+}
+
+#[test]
+fn mirror_records_no_loss_while_its_primary_is_silent() {
+    let (regions, primary, position) = write_mirrored_segments("600000");
+    drop(primary);
+    delete_segments(&regions.west, MIRROR);
+    let _mirror = regions.start_mirror_node();
+    std::thread::sleep(slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT * 3 / 2);
+    assert_mirrored_values(&regions, &regions.start_primary_node(), &position, Duration::ZERO);
 }
 
 /// Starts a node of the mirror, and after `delay` waits for its checkpoint of `position`.
@@ -410,12 +435,19 @@ fn assert_mirrored_values(regions: &Regions, primary: &Server, position: &Value,
     assert_eq!(scan_values(&mirror, &["seats", "--stale"]), json!([1, 2, 3]));
 }
 
-/// The primary's first node has ended, so no node has the segments in memory.
+/// The primary's first node has ended, so no node has the segments in memory, and a purge has given up their history.
 #[test]
 fn mirror_that_has_lost_values_continues_and_its_status_verification_and_promotion_say_so() {
     let (regions, primary, position) = write_mirrored_segments("600000");
     drop(primary);
     let primary = regions.start_primary_node();
+    let purge_position = regions.east.runtime.block_on(async {
+        Database::connect([primary.addresses.clone()]).await.unwrap().start_purge(None).await.unwrap()
+    });
+    wait_until("the primary has given up its history", || {
+        let record = regions.east.runtime.block_on(read_newest(&regions.east.open_client(LIVE))).unwrap().record;
+        record.get_oldest_head().position >= purge_position
+    });
     delete_segments(&regions.west, MIRROR);
     let mirror = regions.start_mirror_node();
     std::thread::sleep(slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT);

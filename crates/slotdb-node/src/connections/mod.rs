@@ -50,6 +50,7 @@ const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
 /// A connection is closed if an incomplete frame is stalled, or its output stays blocked, for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const LOCAL_BUFFER_BYTES: usize = 1 << 20;
 
 struct ConnectionLimits {
     clients: Arc<Semaphore>,
@@ -115,7 +116,14 @@ pub async fn accept_connections(context: Arc<Context>, listener: TcpListener) {
     }
 }
 
-pub async fn serve_local(context: Arc<Context>, stream: DuplexStream, grant: Grant, label: Arc<ClientLabel>) {
+/// The client's end of an in-process connection.
+pub fn connect_local(context: &Arc<Context>, grant: Grant, label: Arc<ClientLabel>) -> DuplexStream {
+    let (client_end, node_end) = tokio::io::duplex(LOCAL_BUFFER_BYTES);
+    context.spawn_client_task(serve_local(context.clone(), node_end, grant, label));
+    client_end
+}
+
+async fn serve_local(context: Arc<Context>, stream: DuplexStream, grant: Grant, label: Arc<ClientLabel>) {
     let mut connection = Connection::from_stream(stream);
     let admit_hello = |_: &Hello| match grant.revocation.is_cancelled() {
         true => Err(NetError::Denied("the token was removed, or its rights changed".to_owned())),

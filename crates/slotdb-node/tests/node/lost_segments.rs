@@ -82,9 +82,12 @@ async fn checkpoint_takes_the_values_from_the_memory_of_their_writer() {
 
 #[tokio::test]
 async fn writer_of_a_sealed_database_stores_its_lost_segments_again_for_a_restore() {
-    let emulator = start_emulator();
-    let (_writer, ..) = start_database(&emulator, NO_CHECKPOINT_AGE).await;
-    damage_segments(&emulator, Damage::Delete).await;
+    futures::join!(restore_sealed_database(Damage::Delete), restore_sealed_database(Damage::FlipBit));
+}
+
+async fn restore_sealed_database(damage: Damage) {
+    let (emulator, _writer, ..) = start_database_without_inline_values().await;
+    damage_segments(&emulator, damage).await;
     let [source, copy] = ["db", "copy"].map(|prefix| open_client(&emulator, prefix));
     seal_database(&source, &DatabaseSeal { successor: None }).await.unwrap();
     restore_database(&source, &copy, None, &drop).await.unwrap();

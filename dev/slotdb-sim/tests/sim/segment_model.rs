@@ -107,6 +107,15 @@ fn only_a_value_without_any_copy_is_lost_and_its_row_stays() {
     assert_found(&bounds, &[TreatMissAsAbsent], SnapshotRead);
 }
 
+#[test]
+fn silent_writer_recovers_a_marked_row_unless_that_has_changed() {
+    let bounds =
+        SegmentBounds { has_losses: true, has_silent_writer: true, ..create_bounds(&[FIRST], &[Other, Delete], 3) };
+    assert_safe(&SegmentBounds { pending_job_count: 1, ..bounds.clone() }, RecoveredValue);
+    assert_found(&bounds, &[EvictLateCopy, IgnoreWriterCopy], Durability);
+    assert_found(&bounds, &[RecoverWithoutVersion], VerdictAgreement);
+}
+
 fn create_long_bounds(inserts: &[Insert], operations: &[Operation], entry_count: usize) -> SegmentBounds {
     SegmentBounds { max_name_time: 1, ..create_bounds(inserts, operations, entry_count) }
 }

@@ -40,6 +40,8 @@ pub struct SegmentBounds {
     pub pending_job_count: usize,
     /// The store may lose a segment, and then its writer the copy in its memory.
     pub has_losses: bool,
+    /// A job may fail to reach the writer that has the copy, which later recovers the value.
+    pub has_silent_writer: bool,
     pub bug: Option<SegmentBug>,
 }
 
@@ -73,4 +75,6 @@ pub enum SegmentBug {
     IgnoreWriterCopy,
     MarkUnavailableSegment,
     DropLostRow,
+    EvictLateCopy,
+    RecoverWithoutVersion,
 }

@@ -19,6 +19,8 @@ pub enum Situation {
     FinishedPurge,
     /// A checkpoint has a marker.
     LostValue,
+    /// A committed entry has replaced a marker by its value.
+    RecoveredValue,
 }
 
 impl State {
@@ -33,6 +35,7 @@ impl State {
         }
         self.check_checkpoint()?;
         self.check_snapshots()?;
+        self.check_recoveries()?;
         (0..self.committed_position).try_for_each(|entry_index| self.check_verdict(entry_index))?;
         for (segment, insert) in self.segments.iter().zip(&self.bounds.inserts) {
             let is_kept = match self.find_logged_effect(insert) {
@@ -42,6 +45,21 @@ impl State {
             require!(!segment.is_acknowledged || is_kept, DirectInsertRace, "the acknowledged {insert:?} may be lost");
             let survives_purge = self.purge_stage == PurgeStage::Finished && segment.predates_purge;
             require!(!survives_purge, Erasure, "the segment of {insert:?} survives a purge");
+        }
+        Ok(())
+    }
+
+    /// Only a fault takes the last copy of a row that has a marker, and a write without an intent changes no row's value.
+    fn check_recoveries(&self) -> CheckResult {
+        for (insert_index, segment) in self.segments.iter().enumerate() {
+            let version = self.find_marked_version(self.get_prefix(self.committed_position), insert_index);
+            let is_evicted = !segment.has_copy && !segment.is_copy_destroyed;
+            require!(version.is_none() || !is_evicted, Durability, "the copy for position {version:?} was evicted");
+        }
+        for (entry_index, entry) in self.log[..self.committed_position].iter().enumerate() {
+            let (None, Effect::Write { key, .. }) = (entry.intent_id, entry.effect) else { continue };
+            let [old, new] = [entry_index, entry_index + 1].map(|position| self.get_expected_row(position, key.into()));
+            require!(old == new, VerdictAgreement, "{entry:?} replaces the value {old:?}");
         }
         Ok(())
     }
@@ -68,7 +86,7 @@ impl State {
             if let (Effect::Write { payload, .. }, Effect::Write { payload: LOST_MARKER, .. }) =
                 (logged.effect, archived.effect)
             {
-                require!(self.is_destroyed(payload), Durability, "{logged:?} is marked as lost, but has a copy");
+                require!(self.may_be_marked(payload), Durability, "{logged:?} is marked as lost, but has a copy");
                 *expected = *archived;
             }
         }
@@ -86,15 +104,15 @@ impl State {
     fn check_snapshots(&self) -> CheckResult {
         for (position, key) in (0..=self.committed_position).flat_map(|end| (0..KEY_COUNT).map(move |key| (end, key))) {
             let expected = self.get_expected_row(position, key);
-            let is_destroyed =
-                self.get_prefix(position).find_row(key).is_some_and(|payload| self.is_destroyed(payload));
+            let may_be_marked =
+                self.get_prefix(position).find_row(key).is_some_and(|payload| self.may_be_marked(payload));
             for checkpoint_position in 0..=position.min(self.checkpoint.position) {
                 for layer_start in 0..=checkpoint_position {
                     let snapshot = Snapshot { layer_start, checkpoint_position, position };
                     let row = self.read_row(snapshot, key);
                     let has_failed = row.is_err() || row == Ok(Some(self.get_written_value(LOST_MARKER)));
                     require!(
-                        row == Ok(expected) || (has_failed && is_destroyed),
+                        row == Ok(expected) || (has_failed && may_be_marked),
                         SnapshotRead,
                         "{snapshot:?} reads {row:?} instead of {expected:?}"
                     );
@@ -142,6 +160,11 @@ impl State {
             ),
             (Situation::LoadedIndexKeys, references.any(|(segment, is_indexed)| is_indexed && !segment.has_index_keys)),
             (Situation::LostValue, self.checkpoint.rows.contains(&Some(LOST_MARKER))),
+            (
+                Situation::RecoveredValue,
+                self.segments.iter().any(|segment| segment.recovered_version.is_some())
+                    && matches!(self.checkpoint.rows[0], Some(payload) if payload != LOST_MARKER),
+            ),
             (Situation::FinishedPurge, is_collected && self.purge_stage == PurgeStage::Finished),
         ]
         .into_iter()

@@ -119,6 +119,14 @@ pub struct Segment {
     pub is_lost: bool,
     /// It is lost, and its writer still has it.
     pub has_copy: bool,
+    /// That writer answers no job.
+    pub is_writer_silent: bool,
+    /// A job has written a marker while that writer was silent. Only the oracle reads this.
+    pub has_late_copy: bool,
+    /// A fault, and not an eviction, has removed the copy. Only the oracle reads this.
+    pub is_copy_destroyed: bool,
+    /// The writer has found the marker of this position in a checkpoint. Its write may arrive at any later time.
+    pub recovered_version: Option<u8>,
     /// Any leader may append its reference from now on.
     pub is_forwarded: bool,
     pub is_delete_in_flight: bool,
@@ -230,6 +238,19 @@ impl State {
     /// Whether faults have destroyed every copy of the value.
     pub fn is_destroyed(&self, payload: Payload) -> bool {
         self.find_segment(payload).is_some_and(|segment| segment.is_lost && !segment.has_copy)
+    }
+
+    /// Whether a checkpoint may have a marker for the value.
+    pub fn may_be_marked(&self, payload: Payload) -> bool {
+        self.is_destroyed(payload) || self.find_segment(payload).is_some_and(|segment| segment.has_late_copy)
+    }
+
+    /// The position of the entry of the insert, if the row in `prefix` is still that of this entry and has a marker.
+    pub fn find_marked_version(&self, prefix: Prefix<'_>, insert_index: usize) -> Option<usize> {
+        let (version, payload) = prefix.find_last_write(self.bounds.inserts[insert_index].key)?;
+        let is_marked =
+            matches!(self.checkpoint.archive.get(version - 1)?.effect, Effect::Write { payload: LOST_MARKER, .. });
+        (is_marked && payload == Some(Payload::Reference(insert_index as u8))).then_some(version)
     }
 
     pub fn load_value(&self, payload: Payload) -> Result<u8, MissingSegment> {

@@ -43,6 +43,9 @@ pub enum SegmentStep {
     LandDelete,
     LoseObject,
     LoseCopy,
+    ToggleSilence,
+    FindMarker,
+    EvictCopy,
 }
 
 impl State {
@@ -62,6 +65,12 @@ impl State {
             (SegmentStep::LandDelete, segment.is_delete_in_flight),
             (SegmentStep::LoseObject, self.bounds.has_losses && segment.exists),
             (SegmentStep::LoseCopy, segment.has_copy),
+            (SegmentStep::ToggleSilence, segment.has_copy && self.bounds.has_silent_writer),
+            (SegmentStep::FindMarker, segment.has_copy && self.find_checkpointed_marker(insert_index).is_some()),
+            (
+                SegmentStep::EvictCopy,
+                segment.has_copy && self.bounds.has_silent_writer && self.may_evict_copy(insert_index),
+            ),
         ];
         steps.extend(
             candidates
@@ -69,6 +78,10 @@ impl State {
                 .filter(|(_, is_enabled)| *is_enabled)
                 .map(|(step, _)| Step::Segment(insert_index, step)),
         );
+        if let Some(effect) = self.evaluate_recovery(insert_index) {
+            let entries = self.iter_append_times().map(|time| Entry { time, intent_id: None, effect });
+            steps.extend(entries.map(|entry| Step::Append { entry, insert_index: None }));
+        }
         if is_logged || (self.is_recovering() && !segment.awaits_fold) {
             return;
         }
@@ -82,6 +95,28 @@ impl State {
             let entries = times.map(|time| Entry { time, intent_id: Some(insert.intent_id), effect });
             steps.extend(entries.map(|entry| Step::Append { entry, insert_index: Some(insert_index) }));
         }
+    }
+
+    fn find_checkpointed_marker(&self, insert_index: usize) -> Option<usize> {
+        self.find_marked_version(self.get_prefix(self.checkpoint.position), insert_index)
+    }
+
+    /// The writer keeps its copy until a checkpoint covers the insert, and after a marker until it has a committed verdict.
+    fn may_evict_copy(&self, insert_index: usize) -> bool {
+        let intent_id = self.bounds.inserts[insert_index].intent_id;
+        let is_marked = self.find_marked_version(self.get_prefix(self.committed_position), insert_index).is_some();
+        self.get_prefix(self.checkpoint.position).find_intent(intent_id).is_some()
+            && (!is_marked || self.is_planted(SegmentBug::EvictLateCopy))
+    }
+
+    /// The effect of the write with which a writer replaces a marker by its copy.
+    fn evaluate_recovery(&self, insert_index: usize) -> Option<Effect> {
+        let (insert, log) = (self.bounds.inserts[insert_index], Prefix(&self.log));
+        let version = usize::from(self.segments[insert_index].recovered_version?);
+        let is_current =
+            log.find_last_write(insert.key)?.0 == version || self.is_planted(SegmentBug::RecoverWithoutVersion);
+        let payload = Payload::Inline(insert.value);
+        is_current.then_some(Effect::Write { key: insert.key as u8, payload, is_indexed: log.has_index() })
     }
 
     /// Log time may step at any entry, up to a time at which every segment has expired.
@@ -184,7 +219,7 @@ impl State {
     fn inline_payload(&self, payload: Payload) -> Option<Payload> {
         let skips_copy = self.find_segment(payload).is_some_and(|segment| match segment.exists {
             true => self.is_planted(SegmentBug::MarkUnavailableSegment),
-            false => self.is_planted(SegmentBug::IgnoreWriterCopy),
+            false => segment.is_writer_silent || self.is_planted(SegmentBug::IgnoreWriterCopy),
         });
         let value = self.load_value(payload).ok().filter(|_| !skips_copy);
         value.map(Payload::Inline).or(self.bounds.has_losses.then_some(LOST_MARKER))
@@ -246,7 +281,15 @@ impl State {
                 Segment { exists: true, landed_put_count, is_forwarded, ..old }
             }
             SegmentStep::LoseObject => Segment { exists: false, is_lost: true, has_copy: true, ..old },
-            SegmentStep::LoseCopy => Segment { has_copy: false, ..old },
+            SegmentStep::LoseCopy => {
+                Segment { has_copy: false, is_writer_silent: false, is_copy_destroyed: true, ..old }
+            }
+            SegmentStep::ToggleSilence => Segment { is_writer_silent: !old.is_writer_silent, ..old },
+            SegmentStep::FindMarker => Segment {
+                recovered_version: self.find_checkpointed_marker(insert_index).map(|version| version as u8),
+                ..old
+            },
+            SegmentStep::EvictCopy => Segment { has_copy: false, is_writer_silent: false, ..old },
             SegmentStep::Confirm => Segment { is_acknowledged: true, ..old },
             SegmentStep::SkipFold => Segment { awaits_fold: false, ..old },
             SegmentStep::SendDelete => Segment { is_delete_in_flight: true, ..old },
@@ -319,11 +362,14 @@ impl Model for State {
                         insert.is_direct && segment.exists && Prefix(&self.log).includes_in_search(segment);
                 }
             }
-            Step::RunJob { start, end } => match self.run_job(start, end) {
-                Some(job) if self.bounds.pending_job_count > 0 => _ = self.jobs.insert(job),
-                Some(job) if self.may_publish(&job) => self.publish_job(job),
-                _ => {}
-            },
+            Step::RunJob { start, end } => {
+                self.segments.iter_mut().for_each(|segment| segment.has_late_copy |= segment.is_writer_silent);
+                match self.run_job(start, end) {
+                    Some(job) if self.bounds.pending_job_count > 0 => _ = self.jobs.insert(job),
+                    Some(job) if self.may_publish(&job) => self.publish_job(job),
+                    _ => {}
+                }
+            }
             Step::PublishJob { job_index } => {
                 let job = self.jobs.iter().nth(job_index).expect("the job was listed").clone();
                 self.jobs.remove(&job);
