@@ -24,7 +24,11 @@ A tester of the fix, a model, found two mistakes in it:
 - A follower that was cut off together with its leader took the age of a proof from the resumed leader, and served purged values for 4 s. A leader now treats each follower's pings as clock reports, and adds their gain to the age in its heartbeats.
 - The barrier made a new connection wait for the batches in flight. While PUTs failed, its `stale` and past reads were refused on one node after another. Those now need only the committed position, and any later proof ends the wait too.
 
-**What stays.** A follower that is paused together with its leader, and then cut off with it, can take that leader's old proof for a later one. A pause of up to 50 ms can pass: the report interval, and the tolerance once in each of two periods. So can one that the client's clock misses too, as on the same virtual machine.
+A follower that was paused and cut off together with its leader still took an old proof for a later one. Of 360 simulated pairs of pauses, 4 showed it, all with the follower resuming 10 to 40 ms first.
+That gain is within the leader's tolerance, so the proof seemed later than the client's report, and cancelled a pause of 2 s. A proof must now be later by that tolerance, 40 ms. None of 480 pairs fails:
+`follower_that_was_paused_with_its_leader_takes_no_old_proof`.
+
+**What stays.** A pause of up to 50 ms can pass: the report interval, and the tolerance once in each of two periods. So can one that the client's clock misses too, as on the same virtual machine.
 
 An HTTP request carries no clock. A node that resumes and reads one has exactly the state and the inputs that it would have had without the pause, so it answers both alike or neither.
 Refusing both means a barrier for every read, which is what `strong` is. The same holds for an embedded node, which is paused with its program.

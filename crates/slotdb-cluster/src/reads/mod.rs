@@ -122,7 +122,12 @@ impl Reads {
     }
 
     pub fn add_pause(&mut self, now: Instant, connection_id: ConnectionId, duration: Duration, replica: &Replica) {
-        self.suspected_pauses.entry(connection_id).or_default().add_pause(now, duration, replica.get_proof_time());
+        let reported_at = now + client_clock::MAX_PROOF_ERROR;
+        self.suspected_pauses.entry(connection_id).or_default().add_pause(
+            reported_at,
+            duration,
+            replica.get_proof_time(),
+        );
     }
 
     /// Runs, refuses or queues the read.

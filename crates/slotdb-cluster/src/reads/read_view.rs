@@ -63,7 +63,7 @@ impl ReadView {
     }
 
     pub fn is_proved_after(&self, instant: Instant) -> bool {
-        self.proof_time > instant
+        self.proof_time > instant + super::client_clock::MAX_PROOF_ERROR
     }
 
     pub fn is_fresh_at(&self, instant: Instant) -> bool {

@@ -200,28 +200,51 @@ fn known_issue_hidden_pause_serves_a_local_read_to_a_caller_without_a_clock() {
     read_after_hidden_pause(SECOND * 2 / 3, true, false);
 }
 
-/// The leader and one follower are cut off from the store and the others, so only the follower's pings show the pause.
+/// Cuts the leader and one follower off from the store and the others, and hides a pause of the leader, while a client
+/// reads on that follower. `follower_pause` is how much later a hidden pause of the follower starts, and its duration.
+fn read_beside_paused_leader(seed: u64, pause: Duration, follower_pause: Option<(Duration, Duration)>) {
+    let mut simulation = Simulation::new(Scenario::new_healthy(seed, 4));
+    simulation.run_scripts(0..4, |_| create_schema()).unwrap();
+    simulation.run_for(3 * SECOND).unwrap();
+    let (leader_index, followers) =
+        (simulation.list_nodes(NodeRole::Leader)[0], simulation.list_nodes(NodeRole::Follower));
+    let script = vec![read_hold(Consistency::Local); 2000];
+    simulation.add_client(ClientSettings::new_pinned(followers[0]), Workload::new_scripted(script));
+    simulation.run_for(SECOND / 2).unwrap();
+    for index in [leader_index, followers[0]] {
+        simulation.inject_fault(Fault::Node(Target::Node(index), NodeFault::DisconnectStore));
+        for (source, destination) in followers[1..].iter().flat_map(|other| [(index, *other), (*other, index)]) {
+            simulation.inject_fault(Fault::Node(Target::Node(source), NodeFault::BlockPathTo(destination)));
+        }
+    }
+    let create_pause = |index, duration| {
+        Fault::Node(Target::Node(index), NodeFault::Suspend { duration, stops_monotonic_clock: true })
+    };
+    simulation.inject_fault(create_pause(leader_index, pause));
+    if let Some((delay, duration)) = follower_pause {
+        simulation.run_for(delay).unwrap();
+        simulation.inject_fault(create_pause(followers[0], duration));
+    }
+    assert!(simulation.measure_write(followers[1]).unwrap() < pause - SECOND / 2);
+    simulation.run_for(pause + 2 * SECOND).unwrap();
+}
+
+/// Only the follower's pings show the pause.
 #[test]
 fn follower_takes_no_old_proof_from_a_leader_whose_pause_was_hidden() {
     for pause in [2 * SECOND, 6 * SECOND] {
-        let mut simulation = Simulation::new(Scenario::new_healthy(0, 4));
-        simulation.run_scripts(0..4, |_| create_schema()).unwrap();
-        simulation.run_for(3 * SECOND).unwrap();
-        let (leader_index, followers) =
-            (simulation.list_nodes(NodeRole::Leader)[0], simulation.list_nodes(NodeRole::Follower));
-        let script = vec![read_hold(Consistency::Local); 2000];
-        simulation.add_client(ClientSettings::new_pinned(followers[0]), Workload::new_scripted(script));
-        simulation.run_for(SECOND / 2).unwrap();
-        for index in [leader_index, followers[0]] {
-            simulation.inject_fault(Fault::Node(Target::Node(index), NodeFault::DisconnectStore));
-            for (source, destination) in followers[1..].iter().flat_map(|other| [(index, *other), (*other, index)]) {
-                simulation.inject_fault(Fault::Node(Target::Node(source), NodeFault::BlockPathTo(destination)));
-            }
+        read_beside_paused_leader(0, pause, None);
+    }
+}
+
+/// Only the client's clock shows the pause.
+#[test]
+fn follower_that_was_paused_with_its_leader_takes_no_old_proof() {
+    for seed in 0..8 {
+        for (delay_ms, duration_ms) in [(0, 1960), (0, 2000), (5, 1985)] {
+            let follower_pause = (Duration::from_millis(delay_ms), Duration::from_millis(duration_ms));
+            read_beside_paused_leader(seed, 2 * SECOND, Some(follower_pause));
         }
-        let suspension = NodeFault::Suspend { duration: pause, stops_monotonic_clock: true };
-        simulation.inject_fault(Fault::Node(Target::Node(leader_index), suspension));
-        assert!(simulation.measure_write(followers[1]).unwrap() < pause - SECOND / 2);
-        simulation.run_for(pause + 2 * SECOND).unwrap();
     }
 }
 
