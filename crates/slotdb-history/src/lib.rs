@@ -4,9 +4,12 @@
 
 mod cache;
 mod changes;
+mod index_cache;
+mod indexed_parts;
 mod inlining;
 mod key_filter;
 mod legacy_inserts;
+mod load_turns;
 mod log_scan;
 mod ports;
 mod reads;

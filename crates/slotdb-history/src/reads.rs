@@ -3,8 +3,9 @@
 //! If too many of the rows changed that an index scan or a watch may read, only those of one page are replayed.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use slotdb_checkpoint::{BatchFilter, CheckpointRecord, RetainedTables, SegmentFetcher, StorageError};
+use slotdb_checkpoint::{ArchiveReader, BatchFilter, CheckpointRecord, RetainedTables, SegmentFetcher, StorageError};
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogHead, LogPoint};
 use slotdb_format::model::{
@@ -17,7 +18,7 @@ use slotdb_lsm::{ScanRequest, get_successor};
 use slotdb_txn::{Catalog, ChangePage, Snapshot, check_key_erasure, find_key_results};
 
 use crate::cache::RecentItems;
-use crate::changes::read_changes;
+use crate::changes::ChangeReader;
 use crate::key_filter::KeyFilter;
 use crate::legacy_inserts::check_legacy_inserts;
 use crate::ports::HistoryBucket;
@@ -36,7 +37,7 @@ pub struct History<B> {
     recent_batches: RecentItems<tokio::sync::Mutex<RecentBatches<B>>>,
     /// The times that have passed [`check_legacy_inserts`].
     checked_times: RecentItems<Timestamp>,
-    step_bytes: usize,
+    changes: ChangeReader,
     retained_tables: tokio::sync::Mutex<RetainedTables>,
 }
 
@@ -49,11 +50,20 @@ pub struct HistorySize {
 }
 
 impl<B: HistoryBucket> History<B> {
-    /// One read of a watch examines about `step_bytes` of the log. It must be positive.
+    /// `step_bytes` scales how much of the log a watch waits for at a time. It must be positive.
     pub fn new(client: B, cache: Arc<TableCache>, step_bytes: usize) -> Self {
         let (source, replays) = (HistorySource::new(client), Replays::new(cache));
         let (recent_batches, checked_times) = (RecentItems::new(), RecentItems::new());
-        Self { source, replays, recent_batches, checked_times, step_bytes, retained_tables: Default::default() }
+        let changes = ChangeReader::new(step_bytes);
+        Self { source, replays, recent_batches, checked_times, changes, retained_tables: Default::default() }
+    }
+
+    /// Limits the caches of the archive's sections and of the indexes that watches share, by default to 128 MiB each.
+    #[must_use]
+    pub fn with_cache_bytes(mut self, archive_bytes: u64, index_bytes: usize) -> Self {
+        self.source.reader = ArchiveReader::with_cache(Arc::new(self.source.client.clone()), archive_bytes);
+        self.changes.parts.max_cache_bytes = index_bytes;
+        self
     }
 
     /// Limits the memory of one replay, by default to 1 GiB.
@@ -68,6 +78,11 @@ impl<B: HistoryBucket> History<B> {
     pub fn with_segment_fetcher(mut self, fetcher: Arc<SegmentFetcher>) -> Self {
         self.source.segments = fetcher;
         self
+    }
+
+    /// The entries that the scans for watches have examined. A scan that several watches share counts once.
+    pub fn get_scanned_entry_count(&self) -> u64 {
+        self.changes.parts.scanned_entry_count.load(Relaxed)
     }
 
     pub fn get_segment_fetcher(&self) -> &Arc<SegmentFetcher> {
@@ -142,6 +157,7 @@ impl<B: HistoryBucket> History<B> {
         self.source.records.evict_items(|_| true);
         self.replays.evict_checkpoints(|_| true);
         self.recent_batches.evict_items(|_| true);
+        self.changes.parts.clear_cache();
     }
 
     pub fn evict_unused(&self) {
@@ -149,6 +165,15 @@ impl<B: HistoryBucket> History<B> {
         self.source.records.evict_unused(now);
         self.replays.evict_unused(now);
         self.recent_batches.evict_unused(now);
+        self.changes.parts.evict_unused(&self.source);
+    }
+
+    /// Waits for the work that `request` shares with other reads. That has its own limits, so call this before taking a
+    /// permit for [`Self::execute_read`]: the more reads wait here, the more of them share. That call reports any error.
+    pub async fn prepare_read(&self, request: &ReadRequest) {
+        if let Some(after) = request.query.get_watch_position() {
+            Box::pin(self.changes.prepare_changes(&self.source, &request.query, after)).await;
+        }
     }
 
     pub async fn execute_read(&self, request: &ReadRequest) -> Result<ReadResponse, RequestError> {
@@ -158,7 +183,7 @@ impl<B: HistoryBucket> History<B> {
     async fn attempt_read(&self, request: &ReadRequest) -> Result<ReadResponse, RequestError> {
         let query = &request.query;
         if let Some(after) = query.get_watch_position() {
-            let page = read_changes(&self.source, query, after, self.step_bytes).await.map_err(to_request_error)??;
+            let page = self.changes.read_changes(&self.source, query, after).await.map_err(to_request_error)??;
             return self.read_previous_rows(query, page).await;
         }
         if let Query::Results { position, ref idempotency_key } = *query {

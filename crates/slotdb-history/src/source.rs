@@ -15,7 +15,7 @@ use crate::log_scan::UncopiedBatches;
 use crate::ports::HistoryBucket;
 use crate::scanner::HistoryScanner;
 
-const ARCHIVE_CACHE_BYTES: u64 = 256 << 20;
+const ARCHIVE_CACHE_BYTES: u64 = 128 << 20;
 
 pub(crate) struct HistorySource<B> {
     pub client: B,

@@ -17,6 +17,9 @@ use crate::jobs::PeerJobNetwork;
 use crate::reads::run_history_read;
 use crate::shared_cache::PeerCacheNetwork;
 
+/// Every waiting read of history holds its task, and the node's thread copies that.
+const MAX_HISTORY_TASK_BYTES: usize = 8 << 10;
+
 pub struct Checkpoints {
     pub service: CheckpointService,
     context: Arc<Context>,
@@ -67,9 +70,10 @@ impl Checkpoints {
         end: LogEnd,
     ) {
         let (context, service) = (self.context.clone(), self.service.clone());
-        self.context.spawn_task(&self.context.runtimes.background, async move {
+        let task = async move {
             let timeout = request.timeouts.total;
-            let read = async {
+            let preparation = service.prepare_history_read(&request);
+            let execute_read = async || {
                 let result = match request.query {
                     Query::Retention => service
                         .read_retention(&end)
@@ -77,7 +81,7 @@ impl Checkpoints {
                         .map(|response| crate::mirror::limit_erasure(&context, response)),
                     Query::KeyErasure { position } => service.check_key_erasure(position).await,
                     _ => {
-                        let result = service.read_retained_history(request, &end).await;
+                        let result = service.read_retained_history(request.clone(), &end).await;
                         result.and_then(|response| {
                             slotdb_cluster::require_released(&context.mirror_status.lock(), response)
                         })
@@ -85,7 +89,11 @@ impl Checkpoints {
                 };
                 EncodedResponse::new(request_id, result)
             };
-            run_history_read(&context, connection_id, request_id, timeout, read).await;
-        });
+            // The box is allocated only once the read has its permits.
+            let read = async { Box::pin(execute_read()).await };
+            run_history_read(&context, connection_id, request_id, timeout, preparation, read).await;
+        };
+        debug_assert!(size_of_val(&task) <= MAX_HISTORY_TASK_BYTES, "the task has {} bytes", size_of_val(&task));
+        self.context.spawn_task(&self.context.runtimes.background, task);
     }
 }

@@ -70,17 +70,20 @@ pub fn start_reads(context: &Arc<Context>, jobs: Vec<ReadJob>) {
     });
 }
 
-/// Runs `read`, a read of history, unless it is refused, and sends its response.
+/// Runs `read`, a read of history, unless it is refused, and sends its response. `preparation` precedes it and takes no
+/// permit, so that any number of reads can share it.
 pub async fn run_history_read(
     context: &Context,
     connection_id: ConnectionId,
     request_id: RequestId,
     timeout: Duration,
+    preparation: impl Future<Output = ()>,
     read: impl Future<Output = EncodedResponse>,
 ) {
     let Some(output) = context.clients.find_output(connection_id) else { return };
     let queue = output.lock().get_read_queue();
     let read = async {
+        preparation.await;
         let permit = queue.acquire_costly_bytes(HISTORY_READ_BYTES).await?;
         let _node_permit = context.reads.history_permits.acquire().await.ok()?;
         Some((read.await, Some(permit)))

@@ -184,6 +184,11 @@ impl CheckpointService {
         self.shared.poll_requested.notify_one();
     }
 
+    /// See [`History::prepare_read`].
+    pub async fn prepare_history_read(&self, request: &ReadRequest) {
+        self.shared.history.prepare_read(request).await;
+    }
+
     /// Handles `Output::ReadHistory`. The caller bounds the number of concurrent calls.
     pub async fn read_history(&self, request: ReadRequest) -> Result<ReadResponse, RequestError> {
         self.shared.history.execute_read(&request).await

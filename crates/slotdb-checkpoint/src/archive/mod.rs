@@ -8,6 +8,7 @@
 //!   the position in its name is before the oldest retained one, whoever wrote it and whenever.
 
 mod listing;
+mod parts;
 mod reader;
 mod scan;
 mod section;

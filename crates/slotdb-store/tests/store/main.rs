@@ -8,5 +8,6 @@ mod history;
 mod jobs;
 mod large_replays;
 mod large_scans;
+mod late_watches;
 mod protocol;
 mod user_text;

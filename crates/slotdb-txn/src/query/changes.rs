@@ -8,7 +8,7 @@ use slotdb_format::block::Record;
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::{MAX_PAGE_BYTES, MAX_PAGE_ROWS};
-use slotdb_format::log::{Batch, EffectRef, StateKey, StoredValue};
+use slotdb_format::log::{Batch, EffectRef, LogHead, StateKey, StoredValue};
 use slotdb_format::lost_value::require_intact_value;
 use slotdb_format::model::{
     Change, ChangeKind, ChangeSet, InvalidInput, Key, KeyRange, Name, Query, QueryResult, ReadResponse, Row,
@@ -17,7 +17,8 @@ use slotdb_format::model::{
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::RequestError;
 
-use super::row_writes::{MatchedBatch, RowKey, RowWrite, RowWriteReader};
+use super::row_writes::{LoggedWrite, MatchedBatch, RowKey, RowWrite, RowWriteReader};
+use super::write_index::WriteIndex;
 use crate::Snapshot;
 
 /// The answer to `Query::Changes` or `Query::Watch`, before [`Self::load_previous`] completes it.
@@ -35,6 +36,12 @@ pub struct ChangePage {
     /// Whether the query is `Query::Changes`.
     is_single_table: bool,
     selection: Option<Selection>,
+}
+
+/// A part of the log, with one index for each watched table. An index may also have writes before and after the part.
+pub struct IndexedPart {
+    pub indexes: Vec<Arc<WriteIndex>>,
+    pub end: LogHead,
 }
 
 const INLINED: &str = "the watched values of a batch are inlined before its changes are collected";
@@ -78,10 +85,42 @@ impl Snapshot {
                         .map(|index| reader.read_write(index)),
                 );
                 collector.add_entry(batch, entry_index, &writes);
-                if collector.change_count >= MAX_PAGE_ROWS || collector.byte_count > MAX_PAGE_BYTES {
+                if collector.is_full() {
                     return Ok(collector.page);
                 }
             }
+        }
+        Ok(collector.page)
+    }
+
+    /// As [`Self::collect_changes_except`], from the consecutive `parts` that follow the position of `query`.
+    pub fn collect_indexed_changes(
+        &self,
+        query: &Query,
+        parts: &[IndexedPart],
+        is_ignored: impl Fn(&Name) -> bool,
+    ) -> Result<ChangePage, RequestError> {
+        let mut collector = self.create_collector(query, is_ignored)?;
+        let (ranges, mut entry_writes) = (collector.ranges.clone(), Vec::new());
+        for IndexedPart { indexes, end } in parts {
+            let mut tables = Vec::from_iter(indexes.iter().map(|index| {
+                let ranges = ranges.iter().filter(|(keyspace, ..)| *keyspace == index.get_keyspace());
+                index.iter_writes(ranges.map(|(_, _, range)| *range), collector.page.position).peekable()
+            }));
+            while let Some((position, time)) =
+                tables.iter_mut().filter_map(|writes| writes.peek().map(|next| (next.position, next.time))).min()
+                && position <= end.position
+            {
+                for writes in &mut tables {
+                    entry_writes.extend(std::iter::from_fn(|| writes.next_if(|write| write.position == position)));
+                }
+                entry_writes.sort_by_key(|write| write.effect_index);
+                collector.add_writes(position, time, entry_writes.drain(..).map(|indexed| indexed.write));
+                if collector.is_full() {
+                    return Ok(collector.page);
+                }
+            }
+            (collector.page.position, collector.page.time) = (end.position, end.time);
         }
         Ok(collector.page)
     }
@@ -144,19 +183,33 @@ impl<'a> Collector<'a> {
 
     /// `writes` are those of the entry that the watch covers.
     fn add_entry(&mut self, batch: &'a Batch, entry_index: usize, writes: &[RowWrite]) {
-        let (position, entry) = (batch.first_position + entry_index as u64, batch.entries.get_entry(entry_index));
+        let has_intent = batch.entries.get_entry(entry_index).get_intent().is_some();
+        let writes = writes.iter().map(|write| LoggedWrite {
+            effect: batch.entries.get_effect(write.effect_index as usize),
+            owner: Some(batch.entries.get_buffer()),
+            has_intent,
+            replaces_expired_row: write.replaces_expired_row,
+        });
+        self.add_writes(batch.first_position + entry_index as u64, batch.time, writes);
+    }
+
+    /// `writes` are those of the entry at `position` that the watch covers.
+    fn add_writes(
+        &mut self,
+        position: Position,
+        time: Timestamp,
+        writes: impl ExactSizeIterator<Item = LoggedWrite<'a>>,
+    ) {
         assert!(position > self.page.position, "the batches of a change feed are in log order");
-        (self.page.position, self.page.time) = (position, batch.time);
+        (self.page.position, self.page.time) = (position, time);
         let mut skipped_count = std::mem::take(&mut self.skipped_count);
         let mut changes = Vec::with_capacity(writes.len());
-        for write in writes {
-            let effect = batch.entries.get_effect(write.effect_index as usize);
+        for LoggedWrite { effect, owner, has_intent, replaces_expired_row } in writes {
             let Some(table) = self.find_table(effect) else { continue };
             let row_key = (effect.keyspace, effect.key);
-            let value =
-                effect.to_value(Some(batch.entries.get_buffer())).map(|value| value.into_inline().expect(INLINED));
-            let is_reclaimed = entry.get_intent().is_none() && !matches!(value, Some(StoredValue::Live { .. }));
-            let has_expired = is_reclaimed || write.replaces_expired_row;
+            let value = effect.to_value(owner).map(|value| value.into_inline().expect(INLINED));
+            let is_reclaimed = !has_intent && !matches!(value, Some(StoredValue::Live { .. }));
+            let has_expired = is_reclaimed || replaces_expired_row;
             let kind = match value {
                 Some(StoredValue::Live { value, expires_at }) => Some(TableChangeKind::Put { value, expires_at }),
                 Some(StoredValue::Tombstone) | None => (!has_expired).then_some(TableChangeKind::Delete),
@@ -189,8 +242,12 @@ impl<'a> Collector<'a> {
         }
         if !changes.is_empty() {
             self.change_count += changes.len();
-            self.page.change_sets.push(TableChangeSet { position, time: batch.time, changes });
+            self.page.change_sets.push(TableChangeSet { position, time, changes });
         }
+    }
+
+    fn is_full(&self) -> bool {
+        self.change_count >= MAX_PAGE_ROWS || self.byte_count > MAX_PAGE_BYTES
     }
 
     fn find_table(&self, effect: EffectRef<'_>) -> Option<&'a Name> {

@@ -14,6 +14,7 @@ mod scan;
 mod split;
 mod stored_rows;
 mod watched_values;
+pub(crate) mod write_index;
 
 use slotdb_format::block::Record;
 use slotdb_format::ids::Position;

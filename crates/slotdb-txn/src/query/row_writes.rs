@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use slotdb_format::ids::KeyspaceId;
-use slotdb_format::log::{Batch, EntryRef};
+use slotdb_format::log::{Batch, EffectRef, EntryRef};
 use slotdb_format::time::Timestamp;
 
 use crate::keyspace::{EXPIRIES, get_expiring_key, get_expiring_keyspace, get_key_time};
@@ -21,6 +22,16 @@ pub struct RowWrite {
     /// The entry removes an expiry entry of the row that was due.
     pub(super) replaces_expired_row: bool,
     needs_load: bool,
+}
+
+/// All that the changes of one effect are made from.
+pub(super) struct LoggedWrite<'a> {
+    pub effect: EffectRef<'a>,
+    /// See [`EffectRef::to_value`].
+    pub owner: Option<&'a Bytes>,
+    /// Whether its entry has an origin.
+    pub has_intent: bool,
+    pub replaces_expired_row: bool,
 }
 
 /// The writes of one batch that a watch covers, in their order.

@@ -1,0 +1,175 @@
+//! Reads a part of the archive once for all watches that wait for it, and indexes the writes of their tables by key.
+//!
+//! One of the waiting reads does that work. If it is cancelled the next one repeats it, from the cache of the archive.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use slotdb_checkpoint::{BatchFilter, CheckpointRecord, StorageError};
+use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::log::{LogHead, LogPoint};
+use slotdb_txn::{IndexedPart, WriteIndexBuilder};
+use tokio::sync::Notify;
+
+use crate::index_cache::IndexCache;
+use crate::load_turns::{LoadTurns, PartRange};
+use crate::ports::HistoryBucket;
+use crate::source::HistorySource;
+
+const INDEX_CACHE_BYTES: usize = 128 << 20;
+/// Bounds the CPU time of one page.
+const MAX_PARTS_PER_PAGE: usize = 64;
+
+pub(crate) struct IndexedParts {
+    /// A part has at most this much of the log, or one data object.
+    part_bytes: u64,
+    pub max_cache_bytes: usize,
+    /// See [`crate::History::get_scanned_entry_count`].
+    pub scanned_entry_count: AtomicU64,
+    cache: Mutex<IndexCache>,
+    loads: Mutex<BTreeMap<PartRange, Weak<PartLoad>>>,
+    turns: LoadTurns,
+}
+
+/// Shared by the reads that wait for one part.
+#[derive(Default)]
+struct PartLoad {
+    /// Those that a read has asked for since they were last indexed.
+    keyspaces: Mutex<BTreeSet<KeyspaceId>>,
+    /// Held by the read that waits for a turn, or has it.
+    loader: tokio::sync::Mutex<()>,
+    finished: Notify,
+}
+
+impl IndexedParts {
+    pub fn new(part_bytes: u64) -> Self {
+        let (scanned_entry_count, cache, loads) = Default::default();
+        Self {
+            part_bytes,
+            max_cache_bytes: INDEX_CACHE_BYTES,
+            scanned_entry_count,
+            cache,
+            loads,
+            turns: LoadTurns::new(),
+        }
+    }
+
+    /// The indexes of `keyspaces`, which are sorted, for the log directly after `position`. That is before the end of
+    /// `newest`, and retained. Returns `None` if the archive lacks the entry.
+    pub async fn load_part<B: HistoryBucket>(
+        &self,
+        source: &HistorySource<B>,
+        newest: &CheckpointRecord,
+        keyspaces: &[KeyspaceId],
+        position: Position,
+    ) -> Result<Option<IndexedPart>, StorageError> {
+        let find_cached = || self.cache.lock().find_part(keyspaces, position, source.client.read_clock());
+        if let Some(part) = find_cached() {
+            return Ok(Some(part));
+        }
+        let found = source.reader.find_part(&newest.history.archive, position, keyspaces, self.part_bytes).await?;
+        let Some((start, end)) = found else { return Ok(None) };
+        let range = (start.max(newest.get_oldest_head().position), end.min(newest.cursor.head.position));
+        let load = self.join_load(range);
+        let mut loader = std::pin::pin!(load.loader.lock());
+        let mut loader_guard = None;
+        loop {
+            let finished = load.finished.notified();
+            if let Some(part) = find_cached() {
+                return Ok(Some(part));
+            }
+            load.keyspaces.lock().extend(keyspaces);
+            if loader_guard.is_some() {
+                break;
+            }
+            tokio::select! {
+                biased;
+                () = finished => {}
+                guard = &mut loader => loader_guard = Some(guard),
+            }
+        }
+        let mut part = Box::pin(self.build_part(source, range, &load)).await?;
+        part.indexes.retain(|index| keyspaces.binary_search(&index.get_keyspace()).is_ok());
+        Ok(Some(part))
+    }
+
+    /// `first` and the cached parts that follow it, up to the position `end`.
+    pub fn extend_with_cached<B: HistoryBucket>(
+        &self,
+        source: &HistorySource<B>,
+        first: IndexedPart,
+        keyspaces: &[KeyspaceId],
+        end: Position,
+    ) -> Vec<IndexedPart> {
+        let (now, mut cache) = (source.client.read_clock(), self.cache.lock());
+        let find_next = |part: &IndexedPart| cache.find_part(keyspaces, part.end.position, now);
+        let parts = std::iter::successors(Some(first), find_next).take(MAX_PARTS_PER_PAGE);
+        parts.take_while(|part| part.end.position <= end).collect()
+    }
+
+    fn join_load(&self, range: PartRange) -> Arc<PartLoad> {
+        let mut loads = self.loads.lock();
+        loads.get(&range).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let load = Arc::default();
+            loads.retain(|_, other| other.strong_count() > 0);
+            loads.insert(range, Arc::downgrade(&load));
+            load
+        })
+    }
+
+    async fn build_part<B: HistoryBucket>(
+        &self,
+        source: &HistorySource<B>,
+        (start, end): PartRange,
+        load: &PartLoad,
+    ) -> Result<IndexedPart, StorageError> {
+        let _turn = self.turns.acquire_turn((start, end)).await;
+        let generation = self.cache.lock().generation;
+        let keyspaces = load.keyspaces.lock().clone();
+        let mut part = self.index_writes(source, (start, end), keyspaces.iter().copied().collect()).await?;
+        // The first watch of a group arrives alone. If it went on without those of other tables, the group would split
+        // at every part.
+        let later_keyspaces = Vec::from_iter(load.keyspaces.lock().difference(&keyspaces).copied());
+        if !later_keyspaces.is_empty() {
+            part.indexes.extend(self.index_writes(source, (start, end), later_keyspaces).await?.indexes);
+        }
+        let mut cache = self.cache.lock();
+        // A purge may have cleared the caches meanwhile.
+        if cache.generation == generation {
+            cache.insert_part(start, &part, source.client.read_clock(), self.max_cache_bytes);
+        }
+        drop(cache);
+        part.indexes.iter().for_each(|index| _ = load.keyspaces.lock().remove(&index.get_keyspace()));
+        load.finished.notify_waiters();
+        Ok(part)
+    }
+
+    async fn index_writes<B: HistoryBucket>(
+        &self,
+        source: &HistorySource<B>,
+        (start, end): PartRange,
+        keyspaces: Vec<KeyspaceId>,
+    ) -> Result<IndexedPart, StorageError> {
+        let mut builder = WriteIndexBuilder::new(&keyspaces);
+        let filter =
+            BatchFilter { keyspaces: Some(keyspaces), end: Some(LogPoint::Position(end)), ..BatchFilter::default() };
+        let mut scanner = source.create_scanner(LogHead { position: start, ..LogHead::default() }, filter);
+        while let Some(batch) = scanner.read_batch().await? {
+            self.scanned_entry_count.fetch_add(batch.batch.entries.len() as u64, Relaxed);
+            builder.add_batch(&batch.batch);
+            tokio::task::coop::consume_budget().await;
+        }
+        scanner.require_end()?;
+        Ok(IndexedPart { indexes: builder.into_indexes().map(Arc::new).collect(), end: scanner.get_head() })
+    }
+
+    pub fn clear_cache(&self) {
+        self.cache.lock().clear();
+    }
+
+    pub fn evict_unused<B: HistoryBucket>(&self, source: &HistorySource<B>) {
+        self.cache.lock().evict_unused(source.client.read_clock());
+    }
+}
