@@ -175,12 +175,18 @@ async fn watches_that_resume_together_scan_the_log_once() {
 
 #[tokio::test(start_paused = true)]
 async fn watches_of_different_tables_share_their_scans() {
-    let mut watched = WatchedDatabase::create(50, 20).await;
-    let history = watched.open_history().await.with_cache_bytes(ARCHIVE_CACHE_BYTES, usize::MAX);
-    let watches = Vec::from_iter((0..300).map(|_| watched.create_watch(1, KEY_COUNT, watched.start)));
-    join_all(watches.iter().map(|watch| watched.follow_watch(&history, watch, Duration::ZERO))).await;
-    let pass_count = watched.count_passes(&history);
-    assert!(pass_count <= 2.0, "the watches have scanned the log {pass_count} times");
+    // With 50 tables some objects lack one, whose watches then skip ahead of the others.
+    for (table_count, max_pass_count) in [(8, 2.0), (50, 4.0)] {
+        let mut watched = WatchedDatabase::create(table_count, 20).await;
+        let history = watched.open_history().await.with_cache_bytes(ARCHIVE_CACHE_BYTES, usize::MAX);
+        let watches = Vec::from_iter((0..300).map(|_| watched.create_watch(1, KEY_COUNT, watched.start)));
+        join_all(watches.iter().map(|watch| watched.follow_watch(&history, watch, Duration::ZERO))).await;
+        let pass_count = watched.count_passes(&history);
+        assert!(
+            pass_count <= max_pass_count,
+            "the watches of {table_count} tables have scanned the log {pass_count} times"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
