@@ -18,6 +18,7 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_txn::SealedLayer;
 
 use super::message::{FlushJob, JobOutput};
+use super::pool::FailedFlush;
 use super::{JobConfig, JobPool};
 use crate::engine::create_tree_head;
 use crate::ports::StorageError;
@@ -60,7 +61,7 @@ struct QueuedJob {
     start: Position,
     end: Position,
     generation: CheckpointNumber,
-    task: MaybeDone<RemoteHandle<Result<JobOutput, StorageError>>>,
+    task: MaybeDone<RemoteHandle<Result<JobOutput, FailedFlush>>>,
 }
 
 impl LayerMailbox {
@@ -100,6 +101,7 @@ impl FlushQueue {
             return Ok(None);
         }
         self.discard_obsolete_jobs(parent, layers);
+        let failed_jobs = Vec::from_iter(self.jobs.extract_if(.., |job| matches!(job.poll_result(), Some(Err(_)))));
         self.measure_memory(layers);
         let first_range = self.select_range(parent_head.position, layers);
         // Otherwise this node would transfer all values while it keeps up, and hold them in memory beside those of its jobs.
@@ -109,13 +111,15 @@ impl FlushQueue {
         let own_batches = collect_batches(own_layers, parent_head)?;
         let mut end = own_layers.last().map_or(parent_head, |layer| layer.get_cursor().head);
         self.start_jobs(end, generation, layers)?;
+        // Their ranges have new jobs, which precede those of later ranges.
+        drop(failed_jobs);
         if own_layers.is_empty() {
             let mut first_job = self.jobs.remove(0);
             let job_end = find_layer(layers, first_job.end).expect("a job ends with a layer").get_cursor().head;
             self.start_offered_jobs_until(job_end, generation, &mut first_job.task).await;
             self.jobs.insert(0, first_job);
-            if let Some(Err(error)) = self.jobs[0].poll_result() {
-                return Err(error.clone());
+            if let Some(Err(failure)) = self.jobs[0].poll_result() {
+                return Err(failure.error.clone());
             }
         }
 
@@ -156,13 +160,11 @@ impl FlushQueue {
     }
 
     /// Another writer's checkpoint may have passed the start of a job, or allowed the deletion of its output.
-    /// The range of a failed job is planned again.
     fn discard_obsolete_jobs(&mut self, parent: &CheckpointRecord, layers: &[Arc<SealedLayer>]) {
-        self.jobs.retain_mut(|job| {
+        self.jobs.retain(|job| {
             (job.start == parent.cursor.head.position || find_layer(layers, job.start).is_some())
                 && find_layer(layers, job.end).is_some()
                 && (job.generation >= parent.engine.settled_below || is_planted(PlantedBug::CollectFlushJobOutput))
-                && !matches!(job.poll_result(), Some(Err(_)))
         });
     }
 
@@ -233,7 +235,7 @@ impl FlushQueue {
 
 impl QueuedJob {
     /// `None` while the job is running.
-    fn poll_result(&mut self) -> Option<&Result<JobOutput, StorageError>> {
+    fn poll_result(&mut self) -> Option<&Result<JobOutput, FailedFlush>> {
         (&mut self.task).now_or_never()?;
         Pin::new(&mut self.task).output_mut().map(|result| &*result)
     }

@@ -2,16 +2,19 @@
 //!
 //! The attempts of one job race, and the first result cancels the others. The last attempt is on this node. Only
 //! that one can fail the job, so a fault of another node costs time and causes no error.
+//!
+//! A slow store makes every job late, and repeats would slow it further. So one job of each kind at a time is repeated
+//! for lateness. If its first attempt wins, that duration raises the threshold; otherwise its node is at fault.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either, pending, select};
+use futures::lock::{Mutex as AsyncMutex, MutexGuard};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use slotdb_format::codec::decode_value;
@@ -24,7 +27,7 @@ use slotdb_lsm::table::{ReadPriority, TableError};
 
 use super::losses::FlushLossPolicy;
 use super::message::{FlushJob, Job, JobOutput, JobResponse};
-use super::slots::{JobKind, Node, SLOT_COUNTS, Slots};
+use super::slots::{JobKind, Node, SLOT_COUNTS, Slots, Ticket};
 use super::{JobNetwork, JobWorker};
 use crate::lost_values::LostValueReader;
 use crate::ports::StorageError;
@@ -46,18 +49,25 @@ pub(crate) struct JobPool {
     /// For the flushes on this node.
     pub segments: LostValueReader<FlushLossPolicy>,
     network: Option<Arc<dyn JobNetwork>>,
-    pub(super) slots: Slots,
-    job_count: AtomicU64,
+    pub(super) slots: Arc<Slots>,
+    /// For each kind, held by the job that is being repeated for lateness.
+    repeat_permits: [AsyncMutex<()>; 2],
     /// For each kind.
     recent_durations: Mutex<[VecDeque<Duration>; 2]>,
     /// The end of each suspension, by address.
     suspensions: Mutex<BTreeMap<String, Instant>>,
 }
 
+/// No later flush starts until it is dropped, so the next job of its range is first.
+pub(super) struct FailedFlush {
+    pub error: StorageError,
+    _ticket: Ticket,
+}
+
 /// One job, between two of its attempts.
 struct PendingJob<'a, E> {
-    kind: JobKind,
-    number: u64,
+    ticket: &'a Ticket,
+    has_repeat_permit: bool,
     remote_job: &'a Job,
     /// Added to the penalty of every other node.
     remote_penalty: usize,
@@ -75,8 +85,8 @@ impl JobPool {
             segments: LostValueReader { segments: worker.segment_reader.clone(), policy },
             worker,
             network,
-            slots: Slots::default(),
-            job_count: AtomicU64::new(0),
+            slots: Arc::default(),
+            repeat_permits: Default::default(),
             recent_durations: Mutex::default(),
             suspensions: Mutex::default(),
         }
@@ -87,30 +97,31 @@ impl JobPool {
         Ok(inline_batches(&self.segments, &batches, ReadPriority::Background).await?)
     }
 
-    /// Jobs get their slots in the order of the calls. Unless a job `is_cheap_to_send`, it leaves this node only while
+    /// Flushes get their slots in the order of the log. Unless a job `is_cheap_to_send`, it leaves this node only while
     /// that has no free slot.
     pub(super) fn dispatch_flush(
         self: Arc<Self>,
         job: FlushJob,
         is_cheap_to_send: bool,
-    ) -> impl Future<Output = Result<JobOutput, StorageError>> + Send + 'static {
-        let number = self.job_count.fetch_add(1, Relaxed);
+    ) -> impl Future<Output = Result<JobOutput, FailedFlush>> + Send + 'static {
+        let ticket = self.slots.create_ticket(JobKind::Flush, job.start.position.0);
         async move {
             let remote_job = Job::Flush(job.clone());
             let remote_penalty = if is_cheap_to_send { 0 } else { SLOT_COUNTS.iter().sum() };
             let local_attempt = self.worker.execute_flush(job, &self.segments).boxed();
-            let job = PendingJob::new(JobKind::Flush, number, &remote_job, local_attempt);
-            self.run_job(PendingJob { remote_penalty, ..job }).await
+            let result = self
+                .run_job(PendingJob { remote_penalty, ..PendingJob::new(&ticket, &remote_job, local_attempt) })
+                .await;
+            result.map_err(|error| FailedFlush { error, _ticket: ticket })
         }
     }
 
     /// Starts the next attempt of `job`, and the later ones if it needs them.
     fn run_job<'a, E: Send + 'a>(&'a self, mut job: PendingJob<'a, E>) -> BoxFuture<'a, Result<JobOutput, E>> {
         Box::pin(async move {
-            let (kind, attempt_index, tried_addresses) = (job.kind, job.tried_addresses.len(), &job.tried_addresses);
-            let remote_penalty = job.remote_penalty;
-            let slot = self.slots.acquire_slot(kind, job.number, || self.list_nodes(remote_penalty, tried_addresses));
-            let slot = slot.await;
+            let (ticket, tried_addresses, remote_penalty) = (job.ticket, &job.tried_addresses, job.remote_penalty);
+            let (kind, attempt_index) = (ticket.kind, tried_addresses.len());
+            let slot = ticket.acquire_slot(|| self.list_nodes(remote_penalty, tried_addresses)).await;
             self.worker.counters.repeated_count.fetch_add(u64::from(attempt_index > 0), Relaxed);
             let Some(network) = self.network.as_deref() else { return job.local_attempt.await };
             let started_at = network.read_clock();
@@ -132,12 +143,13 @@ impl JobPool {
                 let _slot = slot;
                 decode_response(&address, response.await).inspect(record_duration)
             });
-            let overdue = pin!(self.wait_until_overdue(network, kind, attempt_index, &address));
-            let late_attempt = match select(attempt, overdue).await {
+            let overdue = pin!(self.wait_for_repeat(network, (kind, attempt_index), &address, job.has_repeat_permit));
+            let (late_attempt, permit) = match select(attempt, overdue).await {
                 Either::Left((Some(output), _)) => return Ok(output),
-                Either::Left((None, _)) => None,
-                Either::Right(((), attempt)) => Some(attempt),
+                Either::Left((None, _)) => (None, None),
+                Either::Right((permit, attempt)) => (Some(attempt), permit),
             };
+            job.has_repeat_permit |= permit.is_some();
             let late_output = pin!(async {
                 match futures::future::OptionFuture::from(late_attempt).await.flatten() {
                     Some(output) => output,
@@ -155,18 +167,36 @@ impl JobPool {
         })
     }
 
-    /// Returns once the attempt on `address` is overdue, or the leader no longer lists that node.
+    /// Returns once the leader no longer lists `address`, or the attempt there is overdue and may be repeated.
     /// A repeat gets twice the time, since the jobs may have become larger.
-    async fn wait_until_overdue(&self, network: &dyn JobNetwork, kind: JobKind, attempt_index: usize, address: &str) {
+    async fn wait_for_repeat(
+        &self,
+        network: &dyn JobNetwork,
+        (kind, attempt_index): (JobKind, usize),
+        address: &str,
+        has_permit: bool,
+    ) -> Option<MutexGuard<'_, ()>> {
+        if is_planted(PlantedBug::NeverRepeatJob) {
+            return pending().await;
+        }
         let started_at = network.read_clock();
-        loop {
-            network.start_timer(Duration::from_millis(CHECK_INTERVAL_MS)).await;
+        let is_overdue = || {
             let longest_duration = self.recent_durations.lock()[kind as usize].iter().max().copied();
             let duration = longest_duration.unwrap_or(Duration::from_millis(INITIAL_DURATION_MS));
-            let is_overdue = network.read_clock() - started_at >= duration * (OVERDUE_FACTOR << attempt_index)
-                || !network.list_workers().iter().any(|worker| worker == address);
-            if is_overdue && !is_planted(PlantedBug::NeverRepeatJob) {
-                return;
+            network.read_clock() - started_at >= duration * (OVERDUE_FACTOR << attempt_index)
+        };
+        loop {
+            network.start_timer(Duration::from_millis(CHECK_INTERVAL_MS)).await;
+            if !network.list_workers().iter().any(|worker| worker == address) || (has_permit && is_overdue()) {
+                return None;
+            }
+            if !has_permit && is_overdue() {
+                let permit = self.repeat_permits[kind as usize].lock().await;
+                if self.suspensions.lock().contains_key(address) {
+                    return None;
+                } else if is_overdue() {
+                    return Some(permit);
+                }
             }
         }
     }
@@ -204,22 +234,25 @@ impl MergeDispatcher for JobPool {
 
     fn dispatch_merge(self: Arc<Self>, job: MergeJob) -> BoxFuture<'static, Result<TableRun, TableError>> {
         Box::pin(async move {
-            let (number, remote_job) = (self.job_count.fetch_add(1, Relaxed), Job::Merge(job.clone()));
+            let (ticket, remote_job) = (self.slots.create_ticket(JobKind::Merge, 0), Job::Merge(job.clone()));
             let local_attempt = self.worker.execute_merge(job).boxed();
-            let job = PendingJob::new(JobKind::Merge, number, &remote_job, local_attempt);
+            let job = PendingJob::new(&ticket, &remote_job, local_attempt);
             self.run_job(job).map_ok(|output| output.run).await
         })
     }
 }
 
 impl<'a, E> PendingJob<'a, E> {
-    fn new(
-        kind: JobKind,
-        number: u64,
-        remote_job: &'a Job,
-        local_attempt: BoxFuture<'a, Result<JobOutput, E>>,
-    ) -> Self {
-        Self { kind, number, remote_job, remote_penalty: 0, request: None, local_attempt, tried_addresses: Vec::new() }
+    fn new(ticket: &'a Ticket, remote_job: &'a Job, local_attempt: BoxFuture<'a, Result<JobOutput, E>>) -> Self {
+        Self {
+            ticket,
+            has_repeat_permit: false,
+            remote_job,
+            remote_penalty: 0,
+            request: None,
+            local_attempt,
+            tried_addresses: Vec::new(),
+        }
     }
 }
 

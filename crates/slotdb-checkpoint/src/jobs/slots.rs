@@ -1,6 +1,9 @@
 //! Bounds the jobs that the checkpointer runs on each node. The oldest waiting job gets the next free slot.
+//!
+//! A job waits whenever it has a [`Ticket`] and no slot, so none passes it between two of its attempts.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use futures::future::poll_fn;
@@ -21,53 +24,51 @@ pub(super) enum JobKind {
 /// The address of another node, or `None` for this one.
 pub(super) type Node = Option<String>;
 
+/// The priority of a job, lowest first, and the number of its ticket.
+type Order = (u64, u64);
+
 #[derive(Default)]
 pub(super) struct Slots(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// The node and kind of each slot in use.
-    used: Vec<(Node, JobKind)>,
+    /// The node, kind and job of each slot in use.
+    used: Vec<(Node, JobKind, Order)>,
     /// For each kind, the nodes that have had a slot, least recent first.
     recent_nodes: [VecDeque<Node>; 2],
-    /// For each kind, by job number.
-    waiters: [BTreeMap<u64, Waker>; 2],
+    /// For each kind. A job has no waker until it asks for a slot.
+    waiters: [BTreeMap<Order, Option<Waker>>; 2],
+    ticket_count: u64,
     /// While set, each node has one slot for flushes.
     is_memory_low: bool,
 }
 
 /// Dropping it frees the slot.
 pub(super) struct Slot<'a> {
-    slots: &'a Slots,
-    kind: JobKind,
+    ticket: &'a Ticket,
     pub node: Node,
 }
 
 /// Dropping it removes the job from the waiters.
-struct Waiter<'a> {
-    slots: &'a Slots,
-    kind: JobKind,
-    job_number: u64,
+pub(super) struct Ticket {
+    slots: Arc<Slots>,
+    pub kind: JobKind,
+    order: Order,
 }
 
-impl Slots {
+impl Ticket {
     /// A slot on the one of `list_nodes()` for which the number of its jobs plus its penalty is lowest. Equal nodes take
     /// turns, so each carries the same share of the bytes even if one job runs at a time.
-    /// It waits while a job of a lower `job_number` does.
-    pub async fn acquire_slot(
-        &self,
-        kind: JobKind,
-        job_number: u64,
-        list_nodes: impl Fn() -> Vec<(Node, usize)>,
-    ) -> Slot<'_> {
-        let _waiter = Waiter { slots: self, kind, job_number };
-        poll_fn(|context| {
+    /// It waits while an older job does.
+    pub async fn acquire_slot(&self, list_nodes: impl Fn() -> Vec<(Node, usize)>) -> Slot<'_> {
+        let kind = self.kind;
+        let slot = poll_fn(|context| {
             let nodes = list_nodes();
-            let State { used, recent_nodes, waiters, is_memory_low } = &mut *self.0.lock();
+            let State { used, recent_nodes, waiters, is_memory_low, .. } = &mut *self.slots.0.lock();
             let slot_count = if *is_memory_low && kind == JobKind::Flush { 1 } else { SLOT_COUNTS[kind as usize] };
             let (recent_nodes, waiters) = (&mut recent_nodes[kind as usize], &mut waiters[kind as usize]);
-            waiters.insert(job_number, context.waker().clone());
-            let is_oldest = waiters.keys().next() == Some(&job_number);
+            waiters.insert(self.order, Some(context.waker().clone()));
+            let is_oldest = waiters.keys().next() == Some(&self.order);
             let has_free_slot =
                 |node: &Node| used.iter().filter(|slot| slot.0 == *node && slot.1 == kind).count() < slot_count;
             let count_jobs = |node: &Node| used.iter().filter(|slot| slot.0 == *node).count();
@@ -79,10 +80,27 @@ impl Slots {
             recent_nodes.retain(|recent| *recent != node);
             recent_nodes.push_back(node.clone());
             recent_nodes.drain(..recent_nodes.len().saturating_sub(MAX_RECENT_NODES));
-            used.push((node.clone(), kind));
-            Poll::Ready(Slot { slots: self, kind, node })
+            used.push((node.clone(), kind, self.order));
+            Poll::Ready(Slot { ticket: self, node })
         })
-        .await
+        .await;
+        self.stop_waiting();
+        slot
+    }
+
+    fn stop_waiting(&self) {
+        self.slots.update_state(self.kind, |state| drop(state.waiters[self.kind as usize].remove(&self.order)));
+    }
+}
+
+impl Slots {
+    /// A job is older than those with a higher `priority`, and than later ones with the same.
+    pub fn create_ticket(self: &Arc<Self>, kind: JobKind, priority: u64) -> Ticket {
+        let mut state = self.0.lock();
+        state.ticket_count += 1;
+        let order = (priority, state.ticket_count);
+        state.waiters[kind as usize].insert(order, None);
+        Ticket { slots: self.clone(), kind, order }
     }
 
     /// Every node holds the layers that wait for a checkpoint, so the checkpointer's size of them holds for all.
@@ -93,7 +111,7 @@ impl Slots {
     fn update_state(&self, kind: JobKind, update: impl FnOnce(&mut State)) {
         let mut state = self.0.lock();
         update(&mut state);
-        let waker = state.waiters[kind as usize].values().next().cloned();
+        let waker = state.waiters[kind as usize].values().next().cloned().flatten();
         drop(state);
         waker.into_iter().for_each(Waker::wake);
     }
@@ -101,16 +119,20 @@ impl Slots {
 
 impl Drop for Slot<'_> {
     fn drop(&mut self) {
-        self.slots.update_state(self.kind, |state| {
-            let index = state.used.iter().position(|slot| slot.0 == self.node && slot.1 == self.kind);
+        let Ticket { slots, kind, order } = self.ticket;
+        slots.update_state(*kind, |state| {
+            let index = state.used.iter().position(|slot| slot.0 == self.node && slot.2 == *order);
             state.used.swap_remove(index.expect("a slot is in use until it is dropped"));
+            if state.used.iter().all(|slot| slot.2 != *order) {
+                state.waiters[*kind as usize].entry(*order).or_default();
+            }
         });
     }
 }
 
-impl Drop for Waiter<'_> {
+impl Drop for Ticket {
     fn drop(&mut self) {
-        self.slots.update_state(self.kind, |state| drop(state.waiters[self.kind as usize].remove(&self.job_number)));
+        self.stop_waiting();
     }
 }
 
@@ -124,45 +146,52 @@ mod tests {
         vec![(None, 0), (Some("standby".to_owned()), 1)]
     }
 
+    /// The slots that further attempts of one job get at once.
+    fn acquire_free_slots(ticket: &Ticket) -> Vec<Slot<'_>> {
+        std::iter::from_fn(|| ticket.acquire_slot(list_nodes).now_or_never()).collect()
+    }
+
     #[test]
     fn jobs_go_to_the_least_loaded_node_until_all_slots_are_used() {
-        let slots = Slots::default();
-        let acquire_slot = |kind| slots.acquire_slot(kind, 0, list_nodes).now_or_never();
-        let used: Vec<_> = std::iter::from_fn(|| acquire_slot(JobKind::Flush)).collect();
+        let slots = Arc::<Slots>::default();
+        let [flush, merge] = [JobKind::Flush, JobKind::Merge].map(|kind| slots.create_ticket(kind, 0));
+        let used = acquire_free_slots(&flush);
         assert_eq!(Vec::from_iter(used.iter().map(|slot| slot.node.is_some())), [false, false, true, true]);
-        assert!(acquire_slot(JobKind::Merge).is_some(), "merges have their own slots");
+        assert!(merge.acquire_slot(list_nodes).now_or_never().is_some(), "merges have their own slots");
     }
 
     #[test]
     fn each_node_runs_one_flush_while_memory_is_low() {
-        let slots = Slots::default();
-        let acquire_slot = || slots.acquire_slot(JobKind::Flush, 0, list_nodes).now_or_never();
+        let slots = Arc::<Slots>::default();
+        let ticket = slots.create_ticket(JobKind::Flush, 0);
         slots.set_memory_low(true);
-        let used: Vec<_> = std::iter::from_fn(acquire_slot).collect();
+        let used = acquire_free_slots(&ticket);
         assert_eq!(Vec::from_iter(used.iter().map(|slot| slot.node.is_some())), [false, true]);
         slots.set_memory_low(false);
-        assert!(acquire_slot().is_some());
+        assert!(ticket.acquire_slot(list_nodes).now_or_never().is_some());
     }
 
     #[test]
     fn idle_nodes_take_turns() {
         let nodes = [None, Some("first".to_owned()), Some("second".to_owned())];
-        let (slots, list_nodes) = (Slots::default(), || nodes.iter().map(|node| (node.clone(), 0)).collect());
+        let (slots, list_nodes) = (Arc::<Slots>::default(), || nodes.iter().map(|node| (node.clone(), 0)).collect());
         for expected in nodes.iter().cycle().take(7) {
-            assert_eq!(&slots.acquire_slot(JobKind::Flush, 0, list_nodes).now_or_never().unwrap().node, expected);
+            let ticket = slots.create_ticket(JobKind::Flush, 0);
+            assert_eq!(&ticket.acquire_slot(list_nodes).now_or_never().unwrap().node, expected);
         }
     }
 
     #[test]
     fn the_oldest_waiting_job_gets_a_freed_slot() {
-        let slots = Slots::default();
-        let acquire_slot = |job_number| slots.acquire_slot(JobKind::Flush, job_number, list_nodes).boxed_local();
-        let mut used: Vec<_> = std::iter::from_fn(|| acquire_slot(0).now_or_never()).collect();
-        let [mut newer, mut cancelled, mut older] = [9, 1, 5].map(acquire_slot);
-        assert!([&mut newer, &mut cancelled, &mut older].into_iter().all(|waiter| waiter.now_or_never().is_none()));
+        let slots = Arc::<Slots>::default();
+        let running = slots.create_ticket(JobKind::Flush, 10);
+        let mut used = acquire_free_slots(&running);
+        let [newer, cancelled, older] = [9, 1, 5].map(|priority| slots.create_ticket(JobKind::Flush, priority));
         drop((cancelled, used.pop()));
-        assert!((&mut newer).now_or_never().is_none());
-        drop(older.now_or_never().expect("job 5 is the oldest waiter"));
-        assert!(newer.now_or_never().is_some());
+        assert!(acquire_free_slots(&newer).is_empty());
+        assert_eq!(acquire_free_slots(&older).len(), 1);
+        assert!(acquire_free_slots(&newer).is_empty(), "the attempt of job 5 has ended, and the job has not");
+        drop(older);
+        assert_eq!(acquire_free_slots(&newer).len(), 1);
     }
 }

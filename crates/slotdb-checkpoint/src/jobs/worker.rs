@@ -29,6 +29,9 @@ pub struct JobWorker {
     pub(crate) archive_writer: ArchiveWriter,
     pub(super) segment_reader: Arc<dyn SegmentReader>,
     pub(super) counters: Arc<JobCounters>,
+    /// Flushes that share the link evenly finish together, and a checkpoint waits for the first. So they download in
+    /// turn, and one uploads while the next downloads.
+    download_lock: Arc<futures::lock::Mutex<()>>,
 }
 
 /// The fields of [`JobStatistics`].
@@ -50,7 +53,7 @@ impl JobWorker {
         segment_reader: Arc<dyn SegmentReader>,
         counters: Arc<JobCounters>,
     ) -> Self {
-        Self { run_writer, archive_writer, segment_reader, counters }
+        Self { run_writer, archive_writer, segment_reader, counters, download_lock: Arc::default() }
     }
 
     /// Executes the job that another node has sent, on this worker's spawners. Dropping the future cancels it.
@@ -86,8 +89,9 @@ impl JobWorker {
         segments: &dyn SegmentReader,
     ) -> Result<JobOutput, StorageError> {
         let _running = RunningJob::start(&self.counters);
+        let download_guard = self.download_lock.lock().await;
         let batches = inline_batches(segments, &job.batches, ReadPriority::Background).await?;
-        drop(job.batches);
+        drop((download_guard, job.batches));
         let write_run = async {
             let rows = collect_table_rows(batches.iter().map(|batch| &*batch.batch));
             Ok(self.run_writer.write_run(rows, job.head).await?)

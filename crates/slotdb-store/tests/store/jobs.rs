@@ -141,6 +141,75 @@ impl ArchiveStore for PanickingStore {
     }
 }
 
+/// Each write hangs, except that those at position 0 fail `failure_count` times and then succeed, if that is set.
+struct StalledArchive {
+    client: ObjectClient,
+    failure_count: Mutex<Option<u32>>,
+}
+
+impl ArchiveStore for StalledArchive {
+    fn read_range(&self, path: String, range: std::ops::Range<u64>) -> BoxFuture<'static, Result<Bytes, StorageError>> {
+        self.client.read_range(path, range)
+    }
+
+    fn write_object(&self, path: String, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), StorageError>> {
+        let is_first = path.starts_with(&format!("{ARCHIVE_DIRECTORY}/{:020}", 0));
+        match self.failure_count.lock().as_mut().filter(|_| is_first) {
+            None => pending().boxed(),
+            Some(0) => self.client.write_object(path, chunks),
+            Some(failure_count) => {
+                *failure_count -= 1;
+                async { Err(StorageError::Unavailable("a planted failure".to_owned())) }.boxed()
+            }
+        }
+    }
+}
+
+/// A database with `layer_count` sealed layers, each of which is a job, whose checkpointer has a [`StalledArchive`].
+async fn create_stalled_cluster(layer_count: usize, failure_count: Option<u32>, has_network: bool) -> TestCluster {
+    let mut cluster = TestCluster::create(Behaviour::Hang, 100).await;
+    let database = &mut cluster.database;
+    let cache = create_table_cache(database.client.clone(), &StorageConfig::default());
+    let (engine, segments) =
+        (start_engine(cache, create_config()).unwrap(), Arc::new(slotdb_lsm::segments::NoSegments));
+    let store = Arc::new(StalledArchive { client: database.client.clone(), failure_count: failure_count.into() });
+    let worker =
+        slotdb_store::create_worker(&engine, store, Default::default(), segments, cluster.own_counters.clone());
+    database.checkpointer = Checkpointer::new(worker, has_network.then(|| cluster.network.clone() as _), RETENTION);
+    database.checkpointer.set_job_config(JobConfig { flush_bytes: 1, max_sent_percent: 100, ..JobConfig::default() });
+    for _ in 0..layer_count {
+        database.write_batches(1).await;
+        database.state.seal_layer(database.cursor);
+    }
+    cluster
+}
+
+#[tokio::test]
+async fn no_later_flush_takes_the_slot_of_the_oldest_when_that_fails() {
+    let mut database = create_stalled_cluster(6, Some(3), false).await.database;
+    let client = database.client.clone();
+    let publish = async {
+        for _ in 0..3 {
+            assert!(matches!(database.publish_through(&client).await, Err(StorageError::Unavailable(_))));
+        }
+        database.publish_through(&client).await
+    };
+    let result = tokio::time::timeout(Duration::from_secs(60), publish).await;
+    assert!(result.expect("the oldest flush has a slot").unwrap().is_some());
+}
+
+#[tokio::test]
+async fn one_job_at_a_time_is_repeated_while_all_are_late() {
+    let TestCluster { mut database, own_counters, .. } = create_stalled_cluster(3, None, true).await;
+    let client = database.client.clone();
+    let mut publish = std::pin::pin!(database.publish_through(&client));
+    while get_count(&own_counters.repeated_count) == 0 {
+        tokio::time::timeout(Duration::from_secs(1), &mut publish).await.unwrap_err();
+    }
+    let repeated_count = get_count(&own_counters.repeated_count);
+    assert!(repeated_count <= 2, "repeated_count is {repeated_count}, and a job has three attempts");
+}
+
 #[tokio::test]
 async fn a_job_that_panics_gets_an_error_response() {
     let mut cluster = TestCluster::create(Behaviour::Fail, 100).await;
