@@ -65,6 +65,8 @@ pub struct RequestInfo {
     pub(crate) byte_count: u64,
     /// Whether the router itself may repeat it.
     pub(crate) is_repeatable: bool,
+    /// It is not of the log protocol, so a caller's hedge comes from the router's budget.
+    pub(crate) is_bulk: bool,
 }
 
 impl RequestClass {
@@ -100,6 +102,7 @@ impl RequestInfo {
             byte_count,
             // The log protocol counts its own writes. The callers of bulk writes retry after an unknown outcome anyway.
             is_repeatable: *is_bulk || matches!(method, Method::Get | Method::List),
+            is_bulk: *is_bulk,
         }
     }
 

@@ -65,13 +65,19 @@ impl Router {
     /// Returns the first answer with its attempt, or else a failure, which is that of the direct route if it has one.
     ///
     /// A write of the log protocol gets exactly one attempt. Any other request is repeated on each other route while
-    /// it is late or has failed, as far as the budget allows.
+    /// it is late or has failed, as far as the budget allows. A caller's own hedge of a bulk request waits for that budget.
     pub async fn execute_request<T, F: Future<Output = (Outcome, T)>>(
         self: &Arc<Self>,
         request: RequestInfo,
         start_attempt: impl Fn(Route) -> F,
     ) -> (T, Option<Attempt>) {
-        let record = self.selector.lock().start_attempt(self.clock.read_clock(), &request);
+        let record = loop {
+            if let Some(record) = self.selector.lock().try_start_attempt(self.clock.read_clock(), &request) {
+                break record;
+            }
+            let delay = self.selector.lock().get_hedge_delay(&request);
+            self.clock.start_timer(delay).await;
+        };
         let first = Attempt { router: self.clone(), request: request.clone(), record, response: None };
         if !request.is_repeatable {
             let (value, attempt) = first.run(&start_attempt).await;
@@ -217,6 +223,25 @@ mod tests {
         fn start_timer(&self, _: Duration) -> BoxFuture<'static, ()> {
             if self.timer_count.fetch_add(1, Relaxed) < 20 { async {}.boxed() } else { pending().boxed() }
         }
+    }
+
+    #[test]
+    fn hedges_of_callers_and_repeats_of_the_router_share_one_budget() {
+        let (router, attempt_count) = (Router::new(EagerClock::default()), Cell::new(0));
+        router.synchronize_node(["a"].into_iter());
+        let start_attempt = |_| {
+            attempt_count.update(|count| count + 1);
+            pending::<(Outcome, ())>()
+        };
+        // Each of 100 unanswered reads is hedged twice.
+        let mut reads = Vec::from_iter((0..300).map(|index| {
+            let operation = ProxyOperation::Get { path: format!("tables/{}", index % 100), range: None };
+            let request = RequestInfo::new(&ProxyRequest { bucket_id: BucketId::Regional, is_bulk: true, operation });
+            router.execute_request(request, start_attempt).boxed_local()
+        }));
+        assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
+        assert!(router.get_counts().repeat_count > 0);
+        assert_eq!(attempt_count.get(), 100 + 32);
     }
 
     #[test]

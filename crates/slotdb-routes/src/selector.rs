@@ -30,6 +30,8 @@ pub(crate) struct AttemptRecord {
     started_at: Instant,
     /// The router has started it, and not the caller.
     pub is_own_repeat: bool,
+    /// The caller has started it beside a late attempt, at the cost of a repeat.
+    is_hedge: bool,
 }
 
 /// The attempts of equal requests since their latest answer.
@@ -111,17 +113,29 @@ impl RouteSelector {
         self.classes[&request.class].get_hedge_delay() + request.get_transfer_time()
     }
 
+    /// As [`Self::start_attempt`], but `None` for a hedge of a bulk request that the budget does not allow.
+    pub fn try_start_attempt(&mut self, now: Instant, request: &RequestInfo) -> Option<AttemptRecord> {
+        let is_hedge = request.is_bulk && self.has_late_attempt(now, request);
+        let is_allowed = !is_hedge
+            || self.classes.entry(request.class.clone()).or_default().try_spend_budget(now, get_cost(request));
+        is_allowed.then(|| AttemptRecord { is_hedge, ..self.start_attempt(now, request) })
+    }
+
+    fn has_late_attempt(&self, now: Instant, request: &RequestInfo) -> bool {
+        let Some(open) = self.requests.get(&request.key) else { return false };
+        // Every caller's hedge delay is at least twice the median.
+        let late_age = self.classes.get(&request.class).and_then(ClassState::get_typical).unwrap_or_default() * 3 / 2;
+        (open.attempts.iter())
+            .any(|attempt| self.running.contains_key(&attempt.id) && now - attempt.started_at >= late_age)
+    }
+
     /// Starts the attempt that a caller has asked for.
     pub fn start_attempt(&mut self, now: Instant, request: &RequestInfo) -> AttemptRecord {
+        let has_failed =
+            |open: &OpenRequest| open.first_failed_route.is_some() && now - open.touched_at < FAILURE_RETENTION;
+        let is_repeat = self.requests.get(&request.key).is_some_and(has_failed) || self.has_late_attempt(now, request);
         let class = self.classes.entry(request.class.clone()).or_default();
-        // Every caller's hedge delay is at least twice the median.
-        let late_age = class.get_typical().unwrap_or_default() * 3 / 2;
         let max_silence = class.get_hedge_delay() / 2;
-        let is_repeat = self.requests.get(&request.key).is_some_and(|open| {
-            (open.first_failed_route.is_some() && now - open.touched_at < FAILURE_RETENTION)
-                || (open.attempts.iter())
-                    .any(|attempt| self.running.contains_key(&attempt.id) && now - attempt.started_at >= late_age)
-        });
         let route = if is_planted(PlantedBug::RepeatOnSameRoute) {
             None
         } else if is_repeat {
@@ -220,7 +234,7 @@ impl RouteSelector {
             }
         }
         self.counts.won_repeat_count += u64::from(attempt.is_own_repeat);
-        self.get_class(request).record_answer(get_cost(request), attempt.is_own_repeat);
+        self.get_class(request).record_answer(get_cost(request), attempt.is_own_repeat || attempt.is_hedge);
         let latency = (answered_at - attempt.started_at).saturating_sub(request.get_transfer_time() / 4);
         self.record_sample(now, request, attempt, Some(latency));
     }
@@ -279,6 +293,7 @@ impl RouteSelector {
             route,
             started_at: now,
             is_own_repeat,
+            is_hedge: false,
         };
         let open = self.requests.entry(request.key).or_default();
         // What has ended long ago must not depend on when the map was last full.
