@@ -55,7 +55,7 @@ impl Backoff {
 ///
 /// A request follows its own backoff once a later one has been answered. All others share one backoff as well.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct HedgeLimiter {
+pub struct HedgeLimiter {
     /// The latest start of an attempt that has been answered.
     answered_sent_at: Instant,
     shared_backoff: Backoff,

@@ -20,7 +20,7 @@ mod validity;
 mod writer;
 mod zonal;
 
-pub use backoff::{Backoff, get_transfer_time};
+pub use backoff::{Backoff, HedgeLimiter, get_transfer_time};
 pub use epoch::{Candidacy, Epoch, EpochEvent, EpochTag, WriterEvent};
 pub use error::LogError;
 pub use goal::{CommitLog, GoalSearch, SlotProbe};

@@ -19,11 +19,15 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::bucket::Bucket;
+use crate::deletion::DELETION_DURATION;
 use crate::object_client::{ObjectClient, to_storage_error};
 use crate::ownership::OwnedPrefix;
 use crate::zonal::ZonalBuckets;
 
 const MIN_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
+/// A process that has just started may end as soon, so its first deletion in a zonal bucket takes only this long.
+/// Such a bucket allows 100 times the requests of a busy log.
+const FIRST_ZONAL_DELETION_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(crate) struct Publications {
@@ -84,7 +88,8 @@ pub(crate) async fn run_collector(
                 && publication.record.history.purge.is_collecting()
             {
                 for bucket_id in client.list_zonal_bucket_ids().await? {
-                    collect_zone(buckets, &mut ZonalCollector::new(bucket_id), bucket_id, &publication).await?;
+                    let mut collector = ZonalCollector::new(bucket_id);
+                    collect_zone((buckets, bucket_id), &mut collector, &publication, DELETION_DURATION).await?;
                 }
             }
             Ok(collected.send_replace(progress))
@@ -122,8 +127,10 @@ pub(crate) async fn run_zonal_collectors(client: ObjectClient, publications: Pub
 
 async fn run_zonal_collector(buckets: ZonalBuckets, bucket_id: ZonalBucketId, publications: Publications) {
     let (mut schedule, mut collector) = (Schedule::new(publications), ZonalCollector::new(bucket_id));
+    let mut duration = FIRST_ZONAL_DELETION_DURATION;
     while let Some(publication) = schedule.wait_for_publication().await {
-        let result = collect_zone(&buckets, &mut collector, bucket_id, &publication).await;
+        let result = collect_zone((&buckets, bucket_id), &mut collector, &publication, duration).await;
+        duration = DELETION_DURATION;
         if let Err(error) = result {
             schedule.record_failure(&error);
         }
@@ -131,17 +138,20 @@ async fn run_zonal_collector(buckets: ZonalBuckets, bucket_id: ZonalBucketId, pu
 }
 
 async fn collect_zone(
-    buckets: &ZonalBuckets,
+    (buckets, bucket_id): (&ZonalBuckets, ZonalBucketId),
     collector: &mut ZonalCollector,
-    bucket_id: ZonalBucketId,
     publication: &Publication,
+    deletion_duration: Duration,
 ) -> Result<(), StorageError> {
     let bucket = buckets.resolve_bucket(bucket_id).await.map_err(to_storage_error)?;
-    collector.collect_slots(&ZoneClient(ObjectClient::from_bucket(&bucket), bucket), publication).await
+    collector
+        .collect_slots(&ZoneClient(ObjectClient::from_bucket(&bucket), bucket, deletion_duration), publication)
+        .await
 }
 
 /// As its [`ObjectClient`], but a listing is not retried. A retry would need memory for every retained slot's name.
-struct ZoneClient(ObjectClient, Bucket);
+/// A deletion is spread over the duration.
+struct ZoneClient(ObjectClient, Bucket, Duration);
 
 impl CheckpointBucket for ZoneClient {
     async fn get_object(&self, path: &str) -> Result<Option<StoredObject>, StorageError> {
@@ -164,7 +174,7 @@ impl CheckpointBucket for ZoneClient {
     }
 
     async fn delete_objects(&self, paths: Vec<String>) -> Result<(), StorageError> {
-        self.0.delete_objects(paths).await
+        self.0.delete_within(paths, self.2).await
     }
 }
 

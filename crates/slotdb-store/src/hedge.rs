@@ -114,11 +114,6 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
-    use crate::bucket::rate_limits::RateSteps;
-
-    fn create_limiter(rate: f64) -> RateLimiter {
-        RateLimiter::new(rate..=rate, RateSteps { increase: 0.0, decrease: 0.0 })
-    }
 
     /// Returns the number of attempts and the elapsed milliseconds. Attempt `i` takes `latencies_ms[i]`.
     async fn run_request(hedger: &GetHedger, latencies_ms: [u64; 3]) -> (usize, u128) {
@@ -128,7 +123,7 @@ mod tests {
                 .await;
             Ok::<(), ()>(())
         };
-        hedger.run_hedged(&create_limiter(f64::MAX), start_attempt).await.unwrap();
+        hedger.run_hedged(&RateLimiter::with_fixed_rate(f64::MAX), start_attempt).await.unwrap();
         (attempt_count.get(), started_at.elapsed().as_millis())
     }
 
@@ -146,7 +141,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn hedges_of_concurrent_requests_keep_to_the_rate_limit() {
-        let (limiter, attempt_count) = (create_limiter(100.0), Cell::new(0));
+        let (limiter, attempt_count) = (RateLimiter::with_fixed_rate(100.0), Cell::new(0));
         let start_attempt = || {
             attempt_count.update(|count| count + 1);
             std::future::pending::<()>()
@@ -167,7 +162,7 @@ mod tests {
                 std::future::pending::<()>().await;
             }
         };
-        let limiter = create_limiter(f64::MAX);
+        let limiter = RateLimiter::with_fixed_rate(f64::MAX);
         let attempts = race_attempts(Duration::from_millis(150), &limiter, start_attempt);
         let result = tokio::time::timeout_at(outage_end + MAX_HEDGE_DELAY, attempts);
         result.await.expect("an attempt starts within MAX_HEDGE_DELAY of the outage's end");

@@ -34,7 +34,7 @@ use crate::bucket::pacing::{MIN_WINDOW_UPLOAD_BYTES, Pace};
 use crate::bucket::rate_limits::{RateLimits, RequestClass};
 use crate::bucket::retry::{Access, Backoff, attempt_put, retry_transient_errors};
 use crate::bucket::{parse_inbox_path, to_stored_object};
-use crate::deletion::delete_paths;
+use crate::deletion::{DELETION_DURATION, DeletionLimiter, delete_paths};
 use crate::hedge::GetHedger;
 use crate::read_budgets::ReadBudgets;
 use crate::transfer_window::TransferWindows;
@@ -53,6 +53,7 @@ pub struct ObjectClient {
     pub(crate) scan_permits: Arc<Semaphore>,
     hedger: Arc<GetHedger>,
     rate_limits: Arc<RateLimits>,
+    deletion_limiter: Arc<DeletionLimiter>,
     pub(crate) counters: Arc<RequestCounters>,
     /// Without it, every request to a zonal bucket fails.
     zonal_buckets: Option<ZonalBuckets>,
@@ -77,6 +78,7 @@ impl ObjectClient {
             scan_permits: Arc::new(Semaphore::new(MAX_SCAN_REQUESTS)),
             hedger: Arc::default(),
             rate_limits: Arc::default(),
+            deletion_limiter: Arc::default(),
             counters: Arc::default(),
             zonal_buckets: None,
             is_regional_only: false,
@@ -92,7 +94,8 @@ impl ObjectClient {
     pub fn from_bucket(bucket: &Bucket) -> Self {
         let zonal_buckets = Some(ZonalBuckets::new(bucket.clone()));
         let (rate_limits, counters) = (bucket.rate_limits.clone(), bucket.counters.clone());
-        Self { rate_limits, counters, zonal_buckets, pace: bucket.pace.clone(), ..Self::new(bucket.get_object_store()) }
+        let (deletion_limiter, pace) = (bucket.deletion_limiter.clone(), bucket.pace.clone());
+        Self { rate_limits, deletion_limiter, counters, zonal_buckets, pace, ..Self::new(bucket.get_object_store()) }
     }
 
     /// Makes the tasks of `slotdb_backup` read the regional bucket alone, which lacks the latest zonal commits.
@@ -211,6 +214,13 @@ impl ObjectClient {
         async move { upload.await.map_err(to_storage_error)? }
     }
 
+    /// [`CheckpointBucket::delete_objects`], spread over at most `duration` unless the store refuses requests.
+    pub(crate) async fn delete_within(&self, paths: Vec<String>, duration: Duration) -> Result<(), StorageError> {
+        let paths = paths.into_iter().map(Path::from).collect();
+        let deletion = delete_paths(self.store.clone(), self.deletion_limiter.clone(), paths, duration);
+        self.run_request(deletion.map_err(to_storage_error)).await
+    }
+
     pub(crate) async fn run_request<T: Send + 'static>(
         &self,
         request: impl Future<Output = Result<T, StorageError>> + Send + 'static,
@@ -298,8 +308,7 @@ impl CheckpointBucket for ObjectClient {
     }
 
     async fn delete_objects(&self, paths: Vec<String>) -> Result<(), StorageError> {
-        let deletion = delete_paths(self.store.clone(), paths.into_iter().map(Path::from).collect());
-        self.run_request(deletion.map_err(to_storage_error)).await
+        self.delete_within(paths, DELETION_DURATION).await
     }
 }
 

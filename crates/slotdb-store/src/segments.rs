@@ -33,6 +33,9 @@ impl Bucket {
         let result = tokio::time::timeout(timeout, put).await;
         let result = result.unwrap_or_else(|_| Err(BucketError::Timeout { path: path.clone(), timeout }));
         self.rate_limits.record_result(&result);
+        if result.as_ref().is_err_and(BucketError::is_throttled) {
+            self.deletion_limiter.record_refusal();
+        }
         result.map_or_else(|error| self.report_failure(&error), |()| StoreResponse::Done)
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! Every attempt has a new name, so an ambiguous PUT needs no read, and a name has one content.
 //! While answers wait for a mirror, an attempt stores the segment in both buckets, so the mirror's slots need no values.
+//!
+//! The log has the store and the link first: failures make segments fewer and larger, and PUTs that may only be queued
+//! share one hedge.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,15 +15,17 @@ use slotdb_format::ids::{IntentId, NodeId};
 use slotdb_format::latency::{LatencyEstimator, MIN_HEDGE_DELAY};
 use slotdb_format::model::MirrorSetting;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::retry::RateSteps;
 use slotdb_format::segment::{SEGMENT_LIFETIME_MS, SegmentName};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::WriteLimit;
 use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
-use slotdb_log::{Backoff, get_transfer_time};
+use slotdb_log::{Backoff, HedgeLimiter, get_transfer_time};
 use slotdb_txn::{BuiltSegment, Catalog, SeparatedSubmission, build_segment};
 
 use super::inline_budget::{InlineBudget, SegmentPolicy, SeparableValues};
+use super::sweep::SWEEP_INTERVAL;
 use crate::inbox::SubmissionQueue;
 use crate::node::effects::Effects;
 use crate::node::operation::{Operation, SegmentTag};
@@ -31,6 +36,10 @@ use crate::{MirrorOutput, NodeConfig, Output};
 const MAX_IN_FLIGHT_COUNT: usize = 128;
 /// After this many attempts that have failed or are overdue, a group may be sent inline.
 const FALLBACK_ATTEMPT_COUNT: u32 = 2;
+/// In multiples of the age of a layer, the time from a write to its checkpoint.
+const USUAL_BACKLOG_AGE: f64 = 1.5;
+/// One failure in 33. Deletes yield sooner, and slots only at one in 7. The rate doubles in 3.5 s without any.
+const RATE_STEPS: RateSteps = RateSteps { increase: 0.2, decrease: 6.4 };
 
 /// Compresses values and extracts their index keys. Needs only CPU time.
 pub struct SegmentJob {
@@ -84,12 +93,17 @@ pub(crate) struct SegmentWriter {
     layer_age: Duration,
     max_unflushed_bytes: [usize; 2],
     /// What waits for a checkpoint, as a share of the size at which writes start to wait or are refused.
+    /// An old backlog counts as up to a half.
     pub backlog_share: f64,
     groups: BTreeMap<u64, Group>,
     /// Numbers groups and attempts.
     last_number: u64,
     /// A full group does not wait for it.
     next_group_at: Instant,
+    /// Groups a second, up to `max_group_rate`, which is that of the policy.
+    group_rate: f64,
+    max_group_rate: f64,
+    hedges: HedgeLimiter,
     put_count: usize,
     /// Of segments alone: their size must not lengthen the timeouts of elections.
     put_latency: LatencyEstimator,
@@ -117,6 +131,9 @@ impl SegmentWriter {
             groups: BTreeMap::new(),
             last_number: 0,
             next_group_at: Instant(0),
+            group_rate: f64::MAX,
+            max_group_rate: f64::MAX,
+            hedges: HedgeLimiter::default(),
             put_count: 0,
             put_latency: LatencyEstimator::default(),
             mirror_put_latency: LatencyEstimator::default(),
@@ -161,7 +178,11 @@ impl SegmentWriter {
         }
         let unflushed_share = unflushed_bytes as f64 / max_bytes as f64;
         let memory_share = replica.state.get_memory_bytes() as f64 / self.max_state_bytes as f64;
-        self.backlog_share = unflushed_share.max(memory_share) * 4.0 / 3.0;
+        // A node that starts replays this much of the log, whatever its size.
+        let oldest = replica.state.iter_batches_after(replica.state.get_checkpoint().cursor.head.position).next();
+        let age_ms = oldest.map_or(0, |oldest| self.log_time.0.saturating_sub(oldest.batch.time.0));
+        let age_share = (Duration::from_millis(age_ms).div_duration_f64(self.layer_age) - USUAL_BACKLOG_AGE) / 2.0;
+        self.backlog_share = (unflushed_share.max(memory_share) * 4.0 / 3.0).max(age_share.min(0.5));
     }
 
     fn get_max_unflushed_bytes(&self, node_count: usize) -> usize {
@@ -171,7 +192,9 @@ impl SegmentWriter {
     pub fn run_due_work(&mut self, now: Instant, node_count: usize, replica: &Replica, effects: &mut Effects) {
         let Some(policy) = self.policy else { return };
         while let Some(submissions) = self.take_group(now, node_count, replica, effects) {
-            self.next_group_at = now + SegmentPolicy::get_segment_interval(node_count);
+            let min_interval = SegmentPolicy::get_segment_interval(node_count);
+            self.max_group_rate = min_interval.as_secs_f64().recip();
+            self.next_group_at = now + Duration::from_secs_f64(self.group_rate.recip()).max(min_interval);
             self.last_number += 1;
             let group = Group {
                 intent_ids: submissions.iter().map(EncodedSubmission::get_id).collect(),
@@ -237,6 +260,9 @@ impl SegmentWriter {
         {
             return self.finish_group(group_number, Some(name));
         }
+        if !effects.poll_deadline(now, self.hedges.get_due_time(&group.retry)) {
+            return;
+        }
         if segment.submissions.iter().all(Option::is_none)
             || (group.attempt_count >= FALLBACK_ATTEMPT_COUNT && self.budget.admit_fallback(now, group.byte_count))
         {
@@ -245,12 +271,9 @@ impl SegmentWriter {
         if self.put_count >= MAX_IN_FLIGHT_COUNT {
             return;
         }
-        // No later PUT carries these values, so the slowest tenth is hedged unless the store has no tail.
         let latencies = [&self.put_latency].into_iter().chain(mirror.map(|_| &self.mirror_put_latency));
-        let hedge_delays = latencies.map(|latency| latency.get_high().max(latency.get_typical() * 3 / 2));
-        let hedge_delay = hedge_delays.fold(MIN_HEDGE_DELAY, Ord::max);
-        let timeout = hedge_delay + get_transfer_time(segment.object.len());
-        group.retry.start_hedged_attempt(now, timeout);
+        let hedge_delay = latencies.map(get_hedge_delay).fold(MIN_HEDGE_DELAY, Ord::max);
+        self.hedges.start_attempt(&mut group.retry, now, hedge_delay + get_transfer_time(segment.object.len()));
         effects.wake_at(group.retry.due_at);
         group.attempt_count += 1;
         (self.last_number, self.put_count) = (self.last_number + 1, self.put_count + 1);
@@ -278,6 +301,9 @@ impl SegmentWriter {
     pub fn handle_response(&mut self, now: Instant, tag: SegmentTag, response: &StoreResponse) {
         let (is_own_bucket, has_landed) = (tag.mirror_id.is_none(), *response == StoreResponse::Done);
         self.put_count -= usize::from(is_own_bucket);
+        if is_own_bucket {
+            self.record_own_response(now, tag, has_landed);
+        }
         if has_landed {
             let latency = if is_own_bucket { &mut self.put_latency } else { &mut self.mirror_put_latency };
             latency.record_sample(now - tag.sent_at);
@@ -292,6 +318,16 @@ impl SegmentWriter {
             self.finish_group(tag.group_number, Some(tag.name));
         } else {
             group.landed.push(tag);
+        }
+    }
+
+    fn record_own_response(&mut self, now: Instant, tag: SegmentTag, has_landed: bool) {
+        let rate_range = SWEEP_INTERVAL.as_secs_f64().recip()..=self.max_group_rate;
+        self.group_rate = RATE_STEPS.adjust_rate(self.group_rate.min(self.max_group_rate), !has_landed, &rate_range);
+        // PUTs share a slow link evenly and land in any order, so one that was late shows no earlier one to be lost.
+        let byte_count = self.groups.get(&tag.group_number).map_or(0, |group| group.byte_count);
+        if has_landed && now - tag.sent_at <= get_hedge_delay(&self.put_latency) + get_transfer_time(byte_count) {
+            self.hedges.record_answer(tag.sent_at);
         }
     }
 
@@ -312,3 +348,11 @@ impl SegmentWriter {
         self.queues.iter_mut().for_each(|queue| queue.retain_pending(&is_pending));
     }
 }
+
+/// No later PUT carries these values, so the slowest tenth is hedged unless the store has no tail.
+fn get_hedge_delay(latency: &LatencyEstimator) -> Duration {
+    latency.get_high().max(latency.get_typical() * 3 / 2).max(MIN_HEDGE_DELAY)
+}
+
+#[cfg(test)]
+mod tests;

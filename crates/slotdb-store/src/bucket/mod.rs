@@ -88,6 +88,8 @@ use slot_downloads::SlotDownloads;
 use store_clock::StoreClock;
 use transport::Connector;
 
+use crate::deletion::DeletionLimiter;
+
 /// A request's timeout grows with its size at this rate.
 pub(crate) const MIN_TRANSFER_BYTES_PER_SECOND: f64 = 2e6;
 
@@ -106,6 +108,7 @@ pub struct Bucket {
     sends_md5: Arc<AtomicBool>,
     pub(crate) counters: Arc<RequestCounters>,
     pub(crate) rate_limits: Arc<RateLimits>,
+    pub(crate) deletion_limiter: Arc<DeletionLimiter>,
     pub(crate) pace: Pace,
     request_timeout: Duration,
     slot_downloads: Arc<SlotDownloads>,
@@ -147,6 +150,7 @@ impl Bucket {
             sends_md5,
             counters,
             rate_limits: Arc::default(),
+            deletion_limiter: Arc::default(),
             pace,
             request_timeout,
             slot_downloads: Arc::default(),

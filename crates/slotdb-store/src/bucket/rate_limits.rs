@@ -1,7 +1,6 @@
 //! Lowers the rate of a bucket's requests while the store refuses them with status 503 or 429.
 //!
-//! Each response moves a rate by a fixed step. Responses arrive at that rate, so it falls and recovers
-//! exponentially, and settles where the store refuses a given share. Work with a lower share thus yields to work
+//! Each rate settles where the store refuses a given share: see [`RateSteps`]. Work with a lower share thus yields to work
 //! with a higher one. The log's requests never wait here: they only report. `journal/request-rates.md` has measurements.
 
 use std::ops::RangeInclusive;
@@ -9,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use slotdb_format::latency::MIN_HEDGE_DELAY;
+use slotdb_format::retry::RateSteps;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -16,7 +16,7 @@ use super::BucketError;
 
 /// Requests per second. The high end means no limit.
 const RATE_RANGE: RangeInclusive<f64> = 100.0..=UNLIMITED_RATE;
-const UNLIMITED_RATE: f64 = 20_000.0;
+pub(crate) const UNLIMITED_RATE: f64 = 20_000.0;
 
 /// One refusal in 4, so that these requests are not limited while client reads keep the store at one in 8.
 const URGENT_STEPS: RateSteps = RateSteps { increase: 8.0, decrease: 24.0 };
@@ -26,13 +26,6 @@ const MAINTENANCE_STEPS: RateSteps = RateSteps { increase: 6.0, decrease: 30.0 }
 const FOREGROUND_STEPS: RateSteps = RateSteps { increase: 4.0, decrease: 28.0 };
 /// One refusal in 64.
 const BACKGROUND_STEPS: RateSteps = RateSteps { increase: 1.0, decrease: 63.0 };
-
-/// What one accepted and one refused request do to a rate, in requests per second.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct RateSteps {
-    pub increase: f64,
-    pub decrease: f64,
-}
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum RequestClass {
@@ -138,6 +131,10 @@ impl RateLimiter {
         Self { rate: Mutex::new(*rate_range.end()), rate_range, steps, next_allowed_at: tokio::sync::Mutex::default() }
     }
 
+    pub fn with_fixed_rate(rate: f64) -> Self {
+        Self::new(rate..=rate, RateSteps { increase: 0.0, decrease: 0.0 })
+    }
+
     pub async fn acquire_permit(&self) {
         if *self.rate.lock() >= UNLIMITED_RATE {
             return;
@@ -154,8 +151,12 @@ impl RateLimiter {
 
     pub fn record_response(&self, is_refused: bool) {
         let mut rate = self.rate.lock();
-        let step = if is_refused { -self.steps.decrease } else { self.steps.increase };
-        *rate = (*rate + step).clamp(*self.rate_range.start(), *self.rate_range.end());
+        *rate = self.steps.adjust_rate(*rate, is_refused, &self.rate_range);
+    }
+
+    pub fn lower_rate(&self, max_rate: f64) {
+        let mut rate = self.rate.lock();
+        *rate = rate.min(max_rate).max(*self.rate_range.start());
     }
 }
 
