@@ -74,6 +74,7 @@ struct Shared {
     /// Has the same layers, for a checkpoint that is being written.
     mailbox: Arc<LayerMailbox>,
     write_requested: Notify,
+    stop_requested: Notify,
     collected: watch::Sender<CollectionProgress>,
     /// See [`erase_purged_copies`].
     erasure_generation: Mutex<Option<u64>>,
@@ -116,6 +117,7 @@ impl CheckpointService {
             pinned_position: Mutex::default(),
             mailbox: Arc::default(),
             write_requested: Notify::new(),
+            stop_requested: Notify::new(),
             collected: watch::Sender::default(),
             erasure_generation: Mutex::default(),
             disk_erasure: DiskErasure::default(),
@@ -140,6 +142,13 @@ impl CheckpointService {
         *self.shared.pending_layers.lock() = layers.clone();
         self.shared.mailbox.offer_layers(layers);
         self.shared.write_requested.notify_one();
+    }
+
+    /// Handles `Output::StopCheckpoints` without blocking.
+    pub fn stop_checkpoints(&self) {
+        self.shared.pending_layers.lock().clear();
+        self.shared.mailbox.offer_layers(Vec::new());
+        self.shared.stop_requested.notify_waiters();
     }
 
     /// Sets [`Checkpointer::pinned_position`]. Call it before [`Self::write_checkpoint`].
@@ -359,8 +368,11 @@ async fn run_writer(shared: Arc<Shared>, publications: watch::Sender<Option<Publ
     loop {
         shared.write_requested.notified().await;
         let writer = write_checkpoints(shared.clone(), publications.clone());
-        if let Err(error) = async { BackgroundRuntime::new("checkpoint", 1)?.run_task(writer).await }.await {
-            tracing::error!(%error, "the checkpoint writer stopped");
+        tokio::select! {
+            result = async { BackgroundRuntime::new("checkpoint", 1)?.run_task(writer).await } => {
+                _ = result.inspect_err(|error| tracing::error!(%error, "the checkpoint writer stopped"));
+            }
+            () = shared.stop_requested.notified() => {}
         }
     }
 }

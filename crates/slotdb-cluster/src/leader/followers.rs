@@ -20,6 +20,8 @@ use crate::{Output, PeerLink};
 const RANK_TOLERANCE_FACTOR: u32 = 4;
 /// Checkpoint duty moves on if it produces nothing for this long, or its node lags by this much.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A move cancels the running checkpoint, so the timeout is at least twice the time that the last one took or was given.
+const MAX_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(480);
 /// Bounds the size of a heartbeat.
 const MAX_LISTED_NODES: usize = 16;
 
@@ -76,6 +78,7 @@ pub(super) struct Followers {
     /// Every follower has had the duty and produced nothing, so the leader keeps it.
     is_leader_checkpointer: bool,
     checkpoint_progress: (Position, Instant),
+    checkpoint_timeout: Duration,
     /// The node with the duty has reported that it fails at it, or lags.
     is_duty_declined: bool,
 }
@@ -93,6 +96,7 @@ impl Followers {
             checkpointer: None,
             is_leader_checkpointer: false,
             checkpoint_progress: (Position(0), now),
+            checkpoint_timeout: CHECKPOINT_TIMEOUT,
             is_duty_declined: false,
         }
     }
@@ -414,7 +418,13 @@ impl Followers {
             }
         }
         let checkpoint_position = replica.state.get_checkpoint().cursor.head.position;
-        if !replica.needs_checkpoint() || checkpoint_position != self.checkpoint_progress.0 {
+        let (has_advanced, duration) =
+            (checkpoint_position != self.checkpoint_progress.0, now - self.checkpoint_progress.1);
+        let is_late = !has_advanced && replica.needs_checkpoint() && duration >= self.checkpoint_timeout;
+        if has_advanced || is_late {
+            self.checkpoint_timeout = (duration * 2).clamp(CHECKPOINT_TIMEOUT, MAX_CHECKPOINT_TIMEOUT);
+        }
+        if !replica.needs_checkpoint() || has_advanced {
             self.checkpoint_progress = (checkpoint_position, now);
         }
         let candidates = &self.links[..self.links.partition_point(|follower| !follower.is_store_lost)];
@@ -422,8 +432,7 @@ impl Followers {
         // The checkpoints of a follower that lags advance too, but the state that they leave in memory grows.
         self.is_duty_declined |=
             index.is_some_and(|index| candidates[index].delivery.get_lag(now) >= CHECKPOINT_TIMEOUT);
-        let is_overdue =
-            std::mem::take(&mut self.is_duty_declined) || now - self.checkpoint_progress.1 >= CHECKPOINT_TIMEOUT;
+        let is_overdue = std::mem::take(&mut self.is_duty_declined) || is_late;
         if (index.is_none() && !self.is_leader_checkpointer) || is_overdue {
             self.move_duty(index);
             self.checkpoint_progress.1 = now;
@@ -486,6 +495,21 @@ mod tests {
             followers.record_access(followers.checkpointer, AccessReport::DutyFailed);
             links.iter().position(|link| followers.checkpointer == Some(*link))
         })
+    }
+
+    #[test]
+    fn each_holder_of_the_duty_gets_twice_the_time_while_no_checkpoint_is_published() {
+        let (mut followers, mut script) = (Followers::new(Instant(0), 4), create_follower([Operation::Abort]));
+        script.run_for(6000);
+        let move_times = (0..1500).filter(|seconds| {
+            let (now, holder) = (Instant(seconds * 1_000_000), followers.checkpointer);
+            for link in [0, 1].map(|number| PeerLink::Inbound(ConnectionId(number))) {
+                followers.record_ping(now, link, (String::new(), Duration::from_millis(10)), Position(0), Position(0));
+            }
+            followers.run_due_work(now, &Timeouts::new(now), &script.node.replica, &mut Effects::default());
+            followers.checkpointer != holder
+        });
+        assert_eq!(Vec::from_iter(move_times), [0, 60, 180, 420, 900, 1380]);
     }
 
     /// Two of `follower_count` followers can relay. They report each pair of `relay_delays_ms` in turn, and the others

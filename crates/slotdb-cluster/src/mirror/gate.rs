@@ -110,6 +110,7 @@ pub(crate) fn reveals_state(output: &Output) -> bool {
         | Output::Decode(_)
         | Output::BuildSegment(_)
         | Output::WriteCheckpoint { .. }
+        | Output::StopCheckpoints
         | Output::ReloadCheckpoint
         | Output::Release(_)
         | Output::Stopped(_)

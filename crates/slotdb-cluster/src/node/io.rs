@@ -172,6 +172,8 @@ pub enum Output {
         /// The mirror may need the history after this position.
         pinned_position: Option<slotdb_format::ids::Position>,
     },
+    /// Another node is the checkpointer. Cancel the running checkpoint, its jobs and its compactions.
+    StopCheckpoints,
     /// The floor has passed this node, or a load has failed. Open the newest checkpoint and give it as
     /// [`Input::Checkpoint`]. Repeated until that happens.
     ReloadCheckpoint,

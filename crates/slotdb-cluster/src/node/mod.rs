@@ -1,6 +1,7 @@
 //! [`Node`], which owns every component and runs them in order.
 
 pub(crate) mod config;
+mod duty_release;
 pub(crate) mod effects;
 mod handover;
 pub(crate) mod inputs;
@@ -33,6 +34,7 @@ use crate::election::timeouts::Timeouts;
 use crate::follower::Follower;
 use crate::ingress::Ingress;
 use crate::leader::{Leader, LeaderContext};
+use crate::node::duty_release::DutyRelease;
 use crate::node::effects::Effects;
 use crate::node::operation::Operation;
 use crate::node::own_access::OwnAccess;
@@ -76,6 +78,7 @@ pub struct Node {
     seal_wait: SealWait,
     mirroring: mirroring::Mirroring,
     own_access: OwnAccess,
+    duty_release: DutyRelease,
     is_drained: bool,
     effects: Effects,
 }
@@ -107,6 +110,7 @@ impl Node {
             seal_wait: SealWait::default(),
             mirroring: Default::default(),
             own_access: OwnAccess::default(),
+            duty_release: DutyRelease::default(),
             is_drained: false,
             effects: Effects::default(),
             config,
@@ -291,6 +295,11 @@ impl Node {
             Role::Follower(follower) => follower.is_checkpointer(),
             Role::Stopped => false,
         };
+        let has_leader = self.mirroring.follower.is_none() && self.get_role().1.is_some();
+        let has_duty = (is_checkpointer || has_leader).then_some(is_checkpointer);
+        if self.duty_release.poll_release(instant, has_duty, self.replica.state.get_checkpoint().cursor.head.position) {
+            self.effects.push(Output::StopCheckpoints);
+        }
         let log_time = self.clock.get_time(instant);
         self.replica.log_time = if self.clock.is_provisional() { Default::default() } else { log_time };
         self.replica.run_due_work((instant, log_time), is_checkpointer, &mut self.effects);

@@ -113,6 +113,7 @@ impl Outputs {
                     self.checkpoints.service.pin_history(pinned_position);
                     self.checkpoints.service.write_checkpoint(layers)
                 }
+                Output::StopCheckpoints => self.checkpoints.service.stop_checkpoints(),
                 Output::ReloadCheckpoint => self.checkpoints.service.reload_checkpoint(),
                 Output::Mirror(output) => self.mirror.handle_output(&self.context, output),
                 Output::Release(memory) => drop(self.context.runtimes.background.spawn_blocking(move || drop(memory))),

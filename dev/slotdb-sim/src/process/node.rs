@@ -146,6 +146,10 @@ impl Machine {
         self.settings.tuning.max_cluster_version = version;
     }
 
+    pub fn count_running_jobs(&self) -> u64 {
+        self.process.as_ref().map_or(0, |process| process.tasks.job_counters.get_statistics().running_count)
+    }
+
     pub fn get_cluster_version(&self) -> Option<ClusterVersion> {
         Some(self.process.as_ref()?.node.as_ref()?.get_cluster_version())
     }
@@ -616,6 +620,7 @@ impl Process {
                 self.tasks.read_history(connection_id, request_id, request)
             }
             Output::WriteCheckpoint { layers, pinned_position } => self.tasks.write_checkpoint(layers, pinned_position),
+            Output::StopCheckpoints => self.tasks.stop_checkpoints(),
             Output::ReloadCheckpoint => {
                 context.oracle.statistics.reload_count += 1;
                 self.tasks.open_checkpoint();

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::executor::LocalPool;
-use futures::future::{Either, LocalBoxFuture, select};
+use futures::future::{Either, LocalBoxFuture, RemoteHandle, select};
 use futures::task::LocalSpawnExt;
 use slotdb_checkpoint::{
     ArchiveWriter, CheckpointRecord, Checkpointer, CollectionProgress, Collector, JobCounters, JobWorker, LayerMailbox,
@@ -71,6 +71,9 @@ pub struct Tasks {
     history: Rc<History<BucketClient>>,
     /// `None` while a checkpoint is being written.
     checkpointer: Option<Box<Checkpointer>>,
+    create_checkpointer: Box<dyn Fn() -> Box<Checkpointer>>,
+    /// Dropping it cancels that checkpoint.
+    checkpoint_task: Option<RemoteHandle<()>>,
     mailbox: Arc<LayerMailbox>,
     job_worker: JobWorker,
     pub job_counters: Arc<JobCounters>,
@@ -108,10 +111,14 @@ impl Tasks {
         let mailbox = Arc::<LayerMailbox>::default();
         let job_counters = Arc::<JobCounters>::default();
         let job_worker = JobWorker::new(run_writer, archive_writer, segments.clone(), job_counters.clone());
-        let network = SimulatedJobNetwork { peer_client: peer_client.clone(), clock: bucket.clone() };
-        let mut checkpointer = Checkpointer::new(job_worker.clone(), Some(Arc::new(network)), retention);
-        checkpointer.set_job_config(settings.jobs);
-        checkpointer.set_mailbox(mailbox.clone());
+        let network = Arc::new(SimulatedJobNetwork { peer_client: peer_client.clone(), clock: bucket.clone() });
+        let (own_worker, own_mailbox) = (job_worker.clone(), mailbox.clone());
+        let create_checkpointer = Box::new(move || {
+            let mut checkpointer = Checkpointer::new(own_worker.clone(), Some(network.clone()), retention);
+            checkpointer.set_job_config(settings.jobs);
+            checkpointer.set_mailbox(own_mailbox.clone());
+            Box::new(checkpointer)
+        });
         Self {
             pool: LocalPool::new(),
             completions: Rc::default(),
@@ -123,7 +130,9 @@ impl Tasks {
             segments,
             bucket,
             cache,
-            checkpointer: Some(Box::new(checkpointer)),
+            checkpointer: Some(create_checkpointer()),
+            create_checkpointer,
+            checkpoint_task: None,
             mailbox,
             engine_tasks,
             is_warming: settings.is_warming,
@@ -213,14 +222,21 @@ impl Tasks {
         let Some(mut checkpointer) = self.checkpointer.take() else { return self.mailbox.offer_layers(layers) };
         let bucket = self.bucket.clone();
         (checkpointer.collected, checkpointer.pinned_position) = (self.collected, pinned_position);
-        self.spawn_future(async move {
+        let completions = self.completions.clone();
+        let task = async move {
             let result = checkpointer.write_checkpoint(&bucket, &layers).await;
             let background_result = match &result {
                 Ok(Some(publication)) => checkpointer.start_background_work(&bucket, &publication.record).await,
                 _ => Ok(()),
             };
-            Completion::Written(checkpointer, result.map(|publication| publication.map(Box::new)), background_result)
-        });
+            let result = result.map(|publication| publication.map(Box::new));
+            completions.borrow_mut().push_back(Completion::Written(checkpointer, result, background_result));
+        };
+        self.checkpoint_task = Some(self.pool.spawner().spawn_local_with_handle(task).expect("the pool exists"));
+    }
+
+    pub fn stop_checkpoints(&mut self) {
+        (self.checkpoint_task, self.checkpointer) = (None, Some((self.create_checkpointer)()));
     }
 
     /// Runs the tasks until one has a result for the node or all wait for the store.

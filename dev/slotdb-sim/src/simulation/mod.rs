@@ -312,6 +312,10 @@ impl Simulation {
         self.machines[node_index].get_cluster_version()
     }
 
+    pub fn count_running_jobs(&self, node_index: usize) -> u64 {
+        self.machines[node_index].count_running_jobs()
+    }
+
     pub fn list_nodes(&self, role: NodeRole) -> Vec<usize> {
         (0..self.machines.len()).filter(|index| self.machines[*index].get_role(self.get_time()) == Some(role)).collect()
     }

@@ -135,6 +135,23 @@ fn a_slow_worker_does_not_stall_checkpoints() {
     assert!(stalling_count > 1, "no worker's fault has hit a job");
 }
 
+#[test]
+fn the_jobs_of_a_former_checkpointer_are_cancelled() {
+    // One of these followers has the duty, and loses it with its link to the leader.
+    for follower_index in 0..NODE_COUNT - 1 {
+        let mut simulation = Simulation::new(create_scenario(0));
+        simulation.run_for(3 * SECOND).unwrap();
+        let fault = NodeFault::DelayRequests { kind: "PUT archive", delay: 60 * SECOND, percentage: 100 };
+        simulation.inject_fault(Fault::Node(Target::AllNodes, fault));
+        simulation.run_for(SECOND).unwrap();
+        let node_index = simulation.list_nodes(NodeRole::Follower)[follower_index];
+        simulation.inject_fault(Fault::Node(Target::Node(node_index), NodeFault::ResetConnections));
+        simulation.run_for(3 * SECOND).unwrap();
+        let job_counts = Vec::from_iter((0..NODE_COUNT).map(|index| simulation.count_running_jobs(index)));
+        assert_eq!(job_counts.iter().max(), Some(&2), "a checkpointer gives a node two flushes: {job_counts:?}");
+    }
+}
+
 /// Each row fills a table, and the rows of all numbers interleave, so a compaction takes several steps.
 fn create_large_orders(number: i64) -> Vec<Request> {
     let value = create_value([("cart", 0.0), ("paid", 0.0), (&"p".repeat(1500), 0.0)]);
