@@ -271,8 +271,10 @@ impl SegmentWriter {
         if self.put_count >= MAX_IN_FLIGHT_COUNT {
             return;
         }
+        // No later PUT carries these values, so the slowest tenth is hedged unless the store has no tail.
         let latencies = [&self.put_latency].into_iter().chain(mirror.map(|_| &self.mirror_put_latency));
-        let hedge_delay = latencies.map(get_hedge_delay).fold(MIN_HEDGE_DELAY, Ord::max);
+        let hedge_delays = latencies.map(|latency| latency.get_high().max(latency.get_typical() * 3 / 2));
+        let hedge_delay = hedge_delays.fold(MIN_HEDGE_DELAY, Ord::max);
         self.hedges.start_attempt(&mut group.retry, now, hedge_delay + get_transfer_time(segment.object.len()));
         effects.wake_at(group.retry.due_at);
         group.attempt_count += 1;
@@ -325,8 +327,8 @@ impl SegmentWriter {
         let rate_range = SWEEP_INTERVAL.as_secs_f64().recip()..=self.max_group_rate;
         self.group_rate = RATE_STEPS.adjust_rate(self.group_rate.min(self.max_group_rate), !has_landed, &rate_range);
         // PUTs share a slow link evenly and land in any order, so one that was late shows no earlier one to be lost.
-        let byte_count = self.groups.get(&tag.group_number).map_or(0, |group| group.byte_count);
-        if has_landed && now - tag.sent_at <= get_hedge_delay(&self.put_latency) + get_transfer_time(byte_count) {
+        let is_on_time = |group: &Group| group.attempt_count == tag.attempt_count && now <= group.retry.due_at;
+        if has_landed && self.groups.get(&tag.group_number).is_some_and(is_on_time) {
             self.hedges.record_answer(tag.sent_at);
         }
     }
@@ -347,11 +349,6 @@ impl SegmentWriter {
         self.groups.retain(|_, group| group.intent_ids.iter().any(&is_pending));
         self.queues.iter_mut().for_each(|queue| queue.retain_pending(&is_pending));
     }
-}
-
-/// No later PUT carries these values, so the slowest tenth is hedged unless the store has no tail.
-fn get_hedge_delay(latency: &LatencyEstimator) -> Duration {
-    latency.get_high().max(latency.get_typical() * 3 / 2).max(MIN_HEDGE_DELAY)
 }
 
 #[cfg(test)]
