@@ -53,6 +53,8 @@ pub struct ClusterOptions {
     pub has_proxies: bool,
     /// The bandwidth of each node in each direction.
     pub link_mbit: Option<u32>,
+    /// How many cores of its own each node has.
+    pub node_core_count: Option<usize>,
     pub has_http: bool,
     pub has_disk_cache: bool,
     /// The difference between the wall clocks of two consecutive nodes.

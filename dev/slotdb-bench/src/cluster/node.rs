@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use tokio::net::TcpSocket;
 use super::link::{Link, ProcessLinks};
 use super::proxy::{Blocking, Links, Proxy};
 use super::{BUCKET_PREFIX, BUCKET_URL, ClusterOptions, ZONAL_BUCKETS};
-use crate::worker::Target;
+use crate::worker::{Target, run_on_cores};
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -28,6 +29,7 @@ pub struct Node {
     listen_address: SocketAddr,
     http_address: SocketAddr,
     has_disk_cache: bool,
+    core_indexes: Option<Range<usize>>,
     /// In front of `listen_address`. With a limited link it is only for other nodes.
     proxy: Option<Proxy>,
     limited_link: Option<LimitedLink>,
@@ -92,6 +94,7 @@ impl Node {
             listen_address,
             http_address,
             has_disk_cache: options.has_disk_cache,
+            core_indexes: options.node_core_count.map(|count| index * count..(index + 1) * count),
             proxy: if has_proxy { Some(Proxy::start(listen_address, links).await?) } else { None },
             limited_link,
             binary: options.node_binary.clone(),
@@ -149,7 +152,11 @@ impl Node {
         command.arg("--block-peers-while-exists").arg(self.get_block_path()).args(&self.arguments);
         set_credentials(&mut command, &self.name);
         command.stderr(File::options().create(true).append(true).open(self.get_log_path())?);
-        let mut process = ChildProcess::spawn(self.name.clone(), command)?;
+        let spawn_process = || ChildProcess::spawn(self.name.clone(), command);
+        let mut process = match self.core_indexes.clone() {
+            Some(indexes) => run_on_cores(indexes, spawn_process).context("cannot apply --node-cores")??,
+            None => spawn_process()?,
+        };
         if let Some((limited, process_id)) = self.limited_link.as_ref().zip(process.get_id()) {
             limited.process_links.add_process(process_id, limited.link.clone());
         }

@@ -43,6 +43,9 @@ pub struct OnsaleArgs {
     /// Limit each node's traffic with clients, nodes and the store to this bandwidth in each direction (Linux).
     #[arg(long, value_name = "MBIT_PER_SECOND", value_parser = clap::value_parser!(u32).range(1..))]
     pub link_mbit: Option<u32>,
+    /// Run each node on N cores of its own, starting with the first (Linux).
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub node_cores: Option<u16>,
     /// Add a mirror with two nodes, 20 ms away. The run ends with its promotion, and compares it with the log.
     #[arg(long, value_enum, value_name = "MODE")]
     pub mirror: Option<MirrorMode>,
@@ -98,6 +101,7 @@ impl OnsaleArgs {
             node_arguments: self.node_arguments.clone(),
             has_proxies: self.fault.needs_proxies(),
             link_mbit: self.link_mbit,
+            node_core_count: self.node_cores.map(usize::from),
             has_http: self.neighbour.is_some() || self.load.http_watch_count > 0,
             has_disk_cache: !self.neighbour.is_some_and(NeighbourKind::reads_uncached_rows)
                 && self.load.hold_check != Some(HoldCheck::UncachedRow),
@@ -292,7 +296,7 @@ impl Run<'_> {
             run_neighbour,
             fleet.wait_until_done(schedule),
             injector.run_faults(args.fault, args.fault_count, &on_fault),
-            sample_resources(cluster, self.bucket, &worker_ids, schedule.measure_start, schedule.end),
+            sample_resources(cluster, self.bucket, &worker_ids, schedule.measure_start, schedule.measure_end),
             self.progress.follow_load(cluster, schedule).map(Ok),
         )?;
         if let Some(mirror) = self.mirror {
@@ -331,7 +335,7 @@ impl Run<'_> {
     async fn recover_on_new_node(&self) -> anyhow::Result<()> {
         self.cluster.nodes.iter().try_for_each(Node::wipe_disk)?;
         let endpoint = self.cluster.emulator.get_endpoint();
-        let options = ClusterOptions { link_mbit: None, ..self.args.create_cluster_options() };
+        let options = ClusterOptions { link_mbit: None, node_core_count: None, ..self.args.create_cluster_options() };
         let node =
             Node::create(self.cluster.nodes.len(), &endpoint, self.directory, &options, &ProcessLinks::default())
                 .await?;

@@ -29,6 +29,8 @@ pub enum FaultName {
     KillLeader,
     /// SIGSTOP the leader for 5 s.
     PauseLeader,
+    /// For 5 s the leader is stopped for 4 ms of every 8, as on a host that withholds half of its CPU time.
+    ThrottleLeader,
     /// SIGTERM the leader; restart it after 2 s.
     StopLeader,
     /// Drain the leader; undo that after 2 s.
@@ -74,7 +76,7 @@ pub enum FaultName {
     RollingRestart,
     /// Add twice as many nodes; 5 s later, drain and stop each of the first. The workers learn the new nodes.
     ReplaceNodes,
-    /// All of the above that the storage profile and the table of orders allow except partial-store-failure and replace-nodes, in random order, shortened, for the whole run.
+    /// All of the above that the storage profile and the table of orders allow except throttle-leader, partial-store-failure and replace-nodes, in random order, shortened, for the whole run.
     Random,
     /// With --mirror: kill every node, and promote the mirror. The nodes return, for 2 s without access to the mirror.
     RegionLoss,
@@ -186,8 +188,11 @@ impl<'a> FaultInjector<'a> {
                             .filter(|fault| self.load.accepts_direct_orders() || !fault.needs_direct_orders())
                             .filter(|fault| !fault.promotes_mirror());
                         remaining.extend(all_faults.filter(|fault| {
-                            use FaultName::{PartialStoreFailure, Random, ReplaceNodes};
-                            !matches!(fault, FaultName::None | Random | PartialStoreFailure | ReplaceNodes)
+                            use FaultName::{PartialStoreFailure, Random, ReplaceNodes, ThrottleLeader};
+                            !matches!(
+                                fault,
+                                FaultName::None | Random | PartialStoreFailure | ReplaceNodes | ThrottleLeader
+                            )
                         }));
                         remaining.shuffle(&mut self.random);
                     }
@@ -199,7 +204,7 @@ impl<'a> FaultInjector<'a> {
                 }
             }
             _ => {
-                let interval = (self.schedule.end - self.schedule.measure_start) / fault_count;
+                let interval = (self.schedule.measure_end - self.schedule.measure_start) / fault_count;
                 let max_duration = if fault_count > 1 { interval / 3 } else { Duration::MAX };
                 for index in 0..fault_count {
                     if index > 0 && self.clock.now() + CAMPAIGN_END_MARGIN > self.schedule.end {

@@ -22,6 +22,7 @@ use crate::workload::Order;
 const DIRECT_ORDER_COUNT: usize = 20;
 /// Long enough for the fold of a few inbox objects to reach their deletion.
 const FOLD_INTERVAL: Duration = Duration::from_millis(200);
+const THROTTLE_PHASE: Duration = Duration::from_millis(4);
 
 impl FaultInjector<'_> {
     pub(super) async fn run_scenario(
@@ -79,6 +80,15 @@ impl FaultInjector<'_> {
                 node.set_paused(true)?;
                 sleep(duration).await;
                 node.set_paused(false)?;
+            }
+            FaultName::ThrottleLeader => {
+                let (end, mut phases) = (self.clock.now() + duration, tokio::time::interval(THROTTLE_PHASE));
+                while self.clock.now() < end {
+                    for is_paused in [true, false] {
+                        phases.tick().await;
+                        node.set_paused(is_paused)?;
+                    }
+                }
             }
             FaultName::ZombieLeader => self.run_zombie_leader(node, duration).await?,
             FaultName::KillAfterCommit => self.kill_after_commit(node, duration).await?,

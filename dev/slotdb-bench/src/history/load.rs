@@ -79,6 +79,7 @@ impl History {
         let intersect = |left: Schedule, right: Schedule| Schedule {
             load_start: left.load_start.min(right.load_start),
             measure_start: left.measure_start.max(right.measure_start),
+            measure_end: left.measure_end.min(right.measure_end),
             end: left.end.min(right.end),
         };
         schedules.reduce(intersect).unwrap_or_default()

@@ -80,17 +80,19 @@ pub struct Schedule {
     pub load_start: UnixMicros,
     /// The end of the warm-up.
     pub measure_start: UnixMicros,
+    /// The start of the cool-down.
+    pub measure_end: UnixMicros,
     pub end: UnixMicros,
 }
 
 impl Schedule {
     /// When a single fault is injected.
     pub fn get_midpoint(&self) -> UnixMicros {
-        self.measure_start + (self.end - self.measure_start) / 2
+        self.measure_start + (self.measure_end - self.measure_start) / 2
     }
 
     pub fn is_measured(&self, time: UnixMicros) -> bool {
-        (self.measure_start..self.end).contains(&time)
+        (self.measure_start..self.measure_end).contains(&time)
     }
 }
 

@@ -6,7 +6,7 @@ use super::distribution::Distribution;
 use crate::history::{History, Timing, UnixMicros};
 
 /// A hold that takes this many times the median latency of the run counts as delayed.
-const DELAY_FACTOR: f64 = 1.5;
+pub(super) const DELAY_FACTOR: f64 = 1.5;
 const INTERVAL: Duration = Duration::from_millis(20);
 
 /// The latencies of holds, for each fault and each `INTERVAL` of scheduled start time after it.

@@ -5,13 +5,14 @@ use std::time::Duration;
 use foldhash::HashMap;
 
 use super::distribution::{Distribution, Summary};
-use super::failovers::FaultLatencies;
+use super::failovers::{DELAY_FACTOR, FaultLatencies};
 use super::seat_writes::SeatWrites;
 use crate::cluster::ResourceSample;
 use crate::history::{History, ReadKind, ReadResult, Timing, UnixMicros, Write, WriteRecord, WriteResult};
 
 const TIMELINE_INTERVAL: Duration = Duration::from_millis(100);
 const TIMELINE_RESOLUTION: Duration = Duration::from_micros(100);
+const WARMUP_SERIES: [(Series, Series); 2] = [(Series::Hold, Series::WarmupHold), (Series::Order, Series::WarmupOrder)];
 const TIMELINE_COLUMNS: [Series; 4] = [Series::Hold, Series::Order, Series::Read, Series::FailedWrite];
 
 /// A class of requests, or another quantity that has a distribution.
@@ -38,10 +39,13 @@ pub enum Series {
     Watch,
     HttpWatch,
     GeneratorLag,
+    /// Scheduled in the second half of the warm-up.
+    WarmupHold,
+    WarmupOrder,
 }
 
 impl Series {
-    pub const ALL: [(Self, &str); 20] = [
+    pub const ALL: [(Self, &str); 22] = [
         (Self::Hold, "hold"),
         (Self::GrantedHold, "granted_hold"),
         (Self::RejectedHold, "rejected_hold"),
@@ -62,6 +66,8 @@ impl Series {
         (Self::Watch, "watch"),
         (Self::HttpWatch, "http_watch"),
         (Self::GeneratorLag, "generator_lag"),
+        (Self::WarmupHold, "warmup_hold"),
+        (Self::WarmupOrder, "warmup_order"),
     ];
 }
 
@@ -90,10 +96,16 @@ pub struct Latencies {
 impl Latencies {
     pub fn load(history: &History, has_timeline: bool) -> anyhow::Result<Self> {
         let schedule = history.get_schedule();
+        let late_warmup =
+            schedule.load_start + (schedule.measure_start - schedule.load_start) / 2..schedule.measure_start;
         let add_sample = |latencies: &mut Self, series: Series, timing: &Timing, end: UnixMicros| {
             let duration = end - timing.scheduled_at;
             if schedule.is_measured(timing.scheduled_at) {
                 latencies.measured.get_mut(series).add_sample(duration);
+            } else if late_warmup.contains(&timing.scheduled_at)
+                && let Some((_, warmup_series)) = WARMUP_SERIES.iter().find(|(source, _)| *source == series)
+            {
+                latencies.measured.get_mut(*warmup_series).add_sample(duration);
             }
             if series == Series::Hold {
                 latencies.faults.add_hold(history, timing);
@@ -136,6 +148,21 @@ impl Latencies {
             }
         }
         Ok(latencies)
+    }
+
+    /// For holds and for orders: from the start of the cool-down to the end of its last interval in which most were
+    /// delayed in comparison with the warm-up, or none was answered. `None` if it has no such interval.
+    pub fn find_recovery_durations(&self, history: &History) -> [Option<Duration>; 2] {
+        let schedule = history.get_schedule();
+        let interval_count = (schedule.end - schedule.load_start).div_duration_f64(TIMELINE_INTERVAL) as u32;
+        WARMUP_SERIES.map(|(series, warmup_series)| {
+            let max_ms = self.measured.summarize_series(warmup_series).p50_ms * DELAY_FACTOR;
+            let find_samples = |index: u32| self.timeline.get(&(index as usize, series));
+            let is_delayed =
+                |index: &u32| find_samples(*index).is_none_or(|samples| samples.summarize().p50_ms > max_ms);
+            let last_index = (0..interval_count).rfind(is_delayed)?;
+            (TIMELINE_INTERVAL * (last_index + 1)).checked_sub(schedule.measure_end - schedule.load_start)
+        })
     }
 
     fn merge(mut self, other: Self) -> Self {

@@ -82,7 +82,8 @@ impl Report {
         resources: &[ResourceSample],
         args: &ReportArgs,
     ) -> anyhow::Result<Self> {
-        let mut latencies = Latencies::load(history, args.timeline.is_some())?;
+        let has_cooldown = history.get_schedule().measure_end < history.get_schedule().end;
+        let mut latencies = Latencies::load(history, args.timeline.is_some() || has_cooldown)?;
         *latencies.measured.get_mut(Series::Visibility) = check.visibility_delays;
         *latencies.measured.get_mut(Series::Watch) = check.watches.delays;
         *latencies.measured.get_mut(Series::HttpWatch) = check.watches.http_delays;
@@ -116,6 +117,11 @@ impl Report {
                 ("fault_slowest_hold_ms", impacts.iter().map(|impact| round_number(impact.slowest_hold_ms)).collect()),
                 ("fault_recovery_ms", impacts.iter().map(|impact| round_number(impact.recovery_ms)).collect()),
             ]);
+        }
+        if has_cooldown {
+            let [hold_ms, order_ms] = latencies.find_recovery_durations(history).map(to_milliseconds);
+            report.add_number("hold_recovery_ms", hold_ms);
+            report.add_number("order_recovery_ms", order_ms);
         }
         if let [first, .., last] = resources {
             report.add_storage_figures(first, last);
@@ -176,7 +182,7 @@ impl Report {
     /// Throughput counts the answers that arrived in the measured interval, so a backlog cannot inflate it.
     fn add_request_figures(&mut self, history: &History) -> anyhow::Result<()> {
         let schedule = history.get_schedule();
-        let duration_s = (schedule.end - schedule.measure_start).as_secs_f64();
+        let duration_s = (schedule.measure_end - schedule.measure_start).as_secs_f64();
         let count_write = |counts: &mut WriteCounts, WriteRecord { client_index, timing, write, result, .. }| {
             if history.clients[client_index].schedule.is_some() {
                 let is_offered = schedule.is_measured(timing.scheduled_at);
@@ -235,7 +241,7 @@ impl Report {
         if read_count > 0 {
             self.add_number(
                 "reads_per_second",
-                read_count as f64 / (schedule.end - schedule.measure_start).as_secs_f64(),
+                read_count as f64 / (schedule.measure_end - schedule.measure_start).as_secs_f64(),
             );
             self.add_number("rows_per_read", row_count as f64 / page_count.max(1) as f64);
         }

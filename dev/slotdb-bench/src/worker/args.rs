@@ -26,6 +26,12 @@ pub struct LoadArgs {
     /// Load before the measurement. It is checked but not timed.
     #[arg(long, default_value_t = 2, value_name = "SECONDS")]
     pub warmup: u32,
+    /// Load after the measurement. The report says how soon it has the latency of the warm-up again.
+    #[arg(long, default_value_t = 0, value_name = "SECONDS")]
+    pub cooldown: u32,
+    /// Further orders per second on the same connections, during the measurement only.
+    #[arg(long, default_value_t = 0, value_name = "ORDERS_PER_SECOND", conflicts_with_all = ["blocking", "worker_command"])]
+    pub extra_order_rate: u32,
     /// How orders become durable.
     #[arg(long, value_enum, default_value_t = RouteName::Auto)]
     pub route: RouteName,

@@ -96,8 +96,9 @@ impl Fleet {
         let lead_time = Duration::from_millis(200) + Duration::from_micros(250) * self.processes.len() as u32;
         let load_start = load_start.unwrap_or_else(|| Clock::start().now() + lead_time);
         let measure_start = load_start + Duration::from_secs(self.load.warmup.into());
-        let schedule =
-            Schedule { load_start, measure_start, end: measure_start + Duration::from_secs(self.load.duration.into()) };
+        let measure_end = measure_start + Duration::from_secs(self.load.duration.into());
+        let end = measure_end + Duration::from_secs(self.load.cooldown.into());
+        let schedule = Schedule { load_start, measure_start, measure_end, end };
         for process in &mut self.processes {
             process.send_message(&schedule).await?;
         }

@@ -12,7 +12,7 @@ use super::session::{Scan, Session, get_balance};
 use super::tasks::TaskSpawner;
 use super::{LoadArgs, ReadConsistency, Role, TransactionKind};
 use crate::history::{ACCOUNT_COUNT, BestAvailable, ReadKind, Schedule, Table, UnixMicros, Write, WriteResult};
-use crate::workload::{Action, CHECKOUT_TTL_MS, FollowUp, Hold, Order, Seats, Workload};
+use crate::workload::{Action, CHECKOUT_TTL_MS, FollowUp, Hold, Order, Request, Seats};
 
 /// One write in this many is followed by a read that is only checked.
 const WRITES_PER_PROBE: u64 = 64;
@@ -37,7 +37,11 @@ pub struct Load<'a> {
 
 impl Load<'static> {
     /// Returns when every request has started. The client's queue limit bounds those in flight.
-    pub async fn start_requests(&'static self, workload: Workload, spawner: TaskSpawner) -> anyhow::Result<()> {
+    pub async fn start_requests(
+        &'static self,
+        workload: impl Iterator<Item = Request>,
+        spawner: TaskSpawner,
+    ) -> anyhow::Result<()> {
         // Tokio's timer rounds up to 1 ms, which would be added to every latency.
         let (clock, mut timer) = (self.sessions[0].clock, PreciseTimer::create());
         let mut random: SmallRng = rand::make_rng();

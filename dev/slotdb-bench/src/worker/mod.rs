@@ -28,12 +28,12 @@ use slotdb_format::model::{KeyRange, Operation};
 pub use self::hold_check::HoldCheck;
 pub use args::{LoadArgs, ReadConsistency, RouteName, TransactionKind};
 pub use fleet::{Fleet, FleetOptions};
-pub use process_setup::lower_priority;
+pub use process_setup::{lower_priority, run_on_cores};
 pub use session::{Scan, Session};
 pub use target::Target;
 
 use crate::history::{BestAvailable, ClientInfo, Clock, Schedule, Table, Write};
-use crate::workload::{Workload, WorkloadArgs};
+use crate::workload::{Request, Workload, WorkloadArgs};
 
 /// A node executes 32 reads of one connection at a time, so a few connections would not reach the bucket's limit.
 const CONNECTIONS_PER_SCRAPER: usize = 64;
@@ -192,7 +192,23 @@ async fn run_role(
         (&*Box::leak(Box::new(load)), Workload::new(&workload_args, config.index, config.role_count));
     let requests = tasks::run_tasks(|spawner| load.start_requests(workload, spawner));
     let watches = tasks::run_tasks(|spawner| watches::start_watches(sessions, config, schedule, spawner));
-    tokio::try_join!(requests, watches).map(drop)
+    let extra_orders = tasks::run_tasks(|spawner| load.start_requests(iter_extra_orders(config, schedule), spawner));
+    tokio::try_join!(requests, extra_orders, watches).map(drop)
+}
+
+/// This worker's share of `--extra-order-rate`.
+fn iter_extra_orders(config: &WorkerConfig, schedule: Schedule) -> impl Iterator<Item = Request> {
+    let args = WorkloadArgs {
+        rate: if config.role == Role::Buyer { config.load.extra_order_rate } else { 0 },
+        seed: config.load.workload.seed.rotate_left(32) ^ 2,
+        hold_share: 0.0,
+        read_rate: 0,
+        ..config.load.workload.clone()
+    };
+    let warmup = schedule.measure_start - schedule.load_start;
+    Workload::new(&args, config.index, config.role_count)
+        .take_while(move |request| request.scheduled_at < schedule.measure_end - schedule.measure_start)
+        .map(move |request| Request { scheduled_at: warmup + request.scheduled_at, ..request })
 }
 
 /// Polls for the latest position with a `local` read that returns no row.

@@ -1,6 +1,7 @@
 //! How a worker process uses its machine. Hundreds of them wake in turn, each with cold caches; see journal/client-cpu.md.
 
 use std::io;
+use std::ops::Range;
 use std::process::Command;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -42,7 +43,7 @@ pub fn configure_address_space(command: &mut Command, load: &LoadArgs) {
 }
 
 #[cfg(target_os = "linux")]
-pub use linux::{restrict_to_last_cores, set_idle_scheduling};
+pub use linux::{restrict_to_last_cores, run_on_cores, set_idle_scheduling};
 
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
@@ -80,6 +81,17 @@ mod linux {
         Ok(sched_setaffinity(None, &selected)?)
     }
 
+    /// Runs `spawn`, whose processes inherit the cores at `indexes` among those that the thread may use.
+    pub fn run_on_cores<T>(indexes: Range<usize>, spawn: impl FnOnce() -> T) -> io::Result<T> {
+        let (allowed, mut selected) = (sched_getaffinity(None)?, CpuSet::new());
+        let cores = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).cycle();
+        cores.skip(indexes.start).take(indexes.len()).for_each(|core| selected.set(core));
+        sched_setaffinity(None, &selected)?;
+        let result = spawn();
+        sched_setaffinity(None, &allowed)?;
+        Ok(result)
+    }
+
     pub fn set_idle_scheduling() -> io::Result<()> {
         // SAFETY: `sched_param` holds only integers, and the call only reads it.
         let result = unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
@@ -89,6 +101,11 @@ mod linux {
 
 #[cfg(not(target_os = "linux"))]
 pub fn restrict_to_last_cores(_: usize) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn run_on_cores<T>(_: Range<usize>, _: impl FnOnce() -> T) -> io::Result<T> {
     Err(io::ErrorKind::Unsupported.into())
 }
 

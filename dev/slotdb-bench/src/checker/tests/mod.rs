@@ -101,7 +101,8 @@ impl Fixture {
 
     fn from_writes(writes: &[Write], indexes: &[Table]) -> Self {
         let names = TableNames::new("test");
-        let schedule = Some(Schedule { end: UnixMicros(60_000_000), ..Default::default() });
+        let schedule =
+            Some(Schedule { measure_end: UnixMicros(60_000_000), end: UnixMicros(60_000_000), ..Default::default() });
         let client = ClientInfo {
             table_prefix: "test".to_owned(),
             schedule,
