@@ -133,6 +133,12 @@ impl EncodedSubmission {
         self.operation_tag == SEPARATED_TAG
     }
 
+    /// Whether its header shows that it can wait: it is an insert, or has already waited for a segment.
+    /// Only decoding tells whether any other [is urgent](crate::model::Operation::is_urgent).
+    pub fn has_bulk_header(&self) -> bool {
+        self.is_insert() || self.is_separated()
+    }
+
     pub fn is_retirement(&self) -> bool {
         self.operation_tag == RETIRE_WRITERS_TAG
     }

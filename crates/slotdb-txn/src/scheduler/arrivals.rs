@@ -1,9 +1,13 @@
 //! Submissions in arrival order, and their preparation: by jobs on other threads, or here if few are waiting.
+//!
+//! In a backlog, other forwarded submissions pass the forwarded orders. None of those has been acknowledged, so they may
+//! have any order. Nothing passes an inbox object or the end of a search, and those pass nothing.
 
 use std::collections::VecDeque;
 
 use slotdb_format::ids::Position;
 use slotdb_format::time::{Instant, Timestamp};
+use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
 
 use super::cost::CostClock;
 use super::direct_order::FinishedSearch;
@@ -37,6 +41,9 @@ struct StageBasis {
 
 pub(super) struct Arrivals {
     unprepared: VecDeque<Arrival>,
+    unprepared_bytes: usize,
+    /// This many arrivals at the end of `unprepared` have only bulk submissions.
+    bulk_arrival_count: usize,
     stages: VecDeque<(StageBasis, Stage)>,
     first_stage_number: u64,
     /// The stages that are still to be searched for repeats. Without repeats, the search would only slow the sequencer.
@@ -50,6 +57,8 @@ impl Arrivals {
     pub fn new(limits: SchedulerLimits) -> Self {
         Self {
             unprepared: VecDeque::new(),
+            unprepared_bytes: 0,
+            bulk_arrival_count: 0,
             stages: VecDeque::new(),
             first_stage_number: 0,
             filtered_stage_count: 0,
@@ -58,22 +67,46 @@ impl Arrivals {
         }
     }
 
-    /// Divides a long message of the base class among jobs, so that the stages together are less than a batch.
     pub fn push(&mut self, arrival: Arrival) {
+        let has_backlog =
+            self.bulk_arrival_count > 0 || self.unprepared_bytes >= self.limits.min_prepared_bytes.min(JOB_BYTES);
+        self.unprepared_bytes += arrival.count_bytes();
         match arrival {
-            Arrival::Forwarded { submissions, inbox_name: None, received_at }
-                if (2 * JOB_BYTES..=submissions.len() * self.limits.base_class_cost)
-                    .contains(&submissions.get_byte_count()) =>
-            {
-                let part_length = submissions.len().div_ceil(submissions.get_byte_count().div_ceil(JOB_BYTES));
-                let mut remaining = submissions.into_iter();
-                while remaining.len() > 0 {
-                    let submissions = remaining.by_ref().take(part_length).collect();
-                    self.unprepared.push_back(Arrival::Forwarded { submissions, inbox_name: None, received_at });
-                }
+            Arrival::Forwarded { submissions, inbox_name: None, received_at } if has_backlog => {
+                let (bulk, urgent): (Vec<_>, Vec<_>) =
+                    submissions.into_iter().partition(EncodedSubmission::has_bulk_header);
+                self.insert_forwarded(self.unprepared.len() - self.bulk_arrival_count, urgent.into(), received_at);
+                self.bulk_arrival_count += self.insert_forwarded(self.unprepared.len(), bulk.into(), received_at);
             }
-            arrival => self.unprepared.push_back(arrival),
+            Arrival::Forwarded { submissions, inbox_name: None, received_at } => {
+                self.insert_forwarded(self.unprepared.len(), submissions, received_at);
+            }
+            arrival => {
+                self.unprepared.push_back(arrival);
+                self.bulk_arrival_count = 0;
+            }
         }
+    }
+
+    /// Divides a long message of the base class among jobs, so that the stages together are less than a batch.
+    /// Returns the number of arrivals that it has inserted at `index`.
+    fn insert_forwarded(&mut self, index: usize, submissions: SubmissionGroup, received_at: Instant) -> usize {
+        let mut part_count = 0;
+        let mut insert_part = |submissions| {
+            self.unprepared
+                .insert(index + part_count, Arrival::Forwarded { submissions, inbox_name: None, received_at });
+            part_count += 1;
+        };
+        if (2 * JOB_BYTES..=submissions.len() * self.limits.base_class_cost).contains(&submissions.get_byte_count()) {
+            let part_length = submissions.len().div_ceil(submissions.get_byte_count().div_ceil(JOB_BYTES));
+            let mut remaining = submissions.into_iter();
+            while remaining.len() > 0 {
+                insert_part(remaining.by_ref().take(part_length).collect());
+            }
+        } else if !submissions.is_empty() {
+            insert_part(submissions);
+        }
+        part_count
     }
 
     pub fn has_ready_stage(&self) -> bool {
@@ -172,6 +205,8 @@ impl Arrivals {
                 byte_count += next.count_bytes();
                 arrivals.push(next);
             }
+            self.unprepared_bytes -= byte_count;
+            self.bulk_arrival_count = self.bulk_arrival_count.min(self.unprepared.len());
             self.expire_repeats(&mut arrivals, sequencer);
             let (finished, base_class_cost) = (std::mem::take(&mut self.finished), self.limits.base_class_cost);
             if byte_count < self.limits.min_prepared_bytes {

@@ -9,16 +9,20 @@ use std::collections::VecDeque;
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::IntentId;
 use slotdb_format::model::Operation;
+use slotdb_format::segment::SegmentName;
 use slotdb_format::time::Instant;
 
 use super::cost::CLASS_COUNT;
 use super::io::BacklogStatus;
 use super::queued::QueuedSubmission;
 
+/// An attempt with another segment is no copy: its node has sent it because the first one's segment has expired.
+type CopyKey = (IntentId, Option<SegmentName>);
+
 pub(super) struct Backlog {
     max_bytes: usize,
     class_bytes: [usize; CLASS_COUNT],
-    deadlines: HashMap<IntentId, Instant>,
+    deadlines: HashMap<CopyKey, Instant>,
     /// For each idempotency key, the attempt that is queued and the later ones.
     keys: HashMap<String, (IntentId, VecDeque<Box<QueuedSubmission>>)>,
     has_overflowed: bool,
@@ -50,7 +54,7 @@ impl Backlog {
                 self.has_overflowed = true;
                 return false;
             }
-            None => _ = self.deadlines.insert(queued.submission.intent.id, deadline),
+            None => _ = self.deadlines.insert(get_copy_key(queued), deadline),
         }
         self.class_bytes[index] += byte_count;
         queued.backlog_class = Some(queued.class);
@@ -58,11 +62,6 @@ impl Backlog {
             self.keys.insert(key.clone(), (queued.submission.intent.id, VecDeque::new()));
         }
         true
-    }
-
-    /// Makes the nodes send their submissions again if `dropped` has waited here.
-    pub fn request_resend(&mut self, dropped: &QueuedSubmission) {
-        self.has_overflowed |= dropped.backlog_class.is_some();
     }
 
     fn is_full(&self, class_index: usize) -> bool {
@@ -74,7 +73,7 @@ impl Backlog {
     /// Returns whether `queued` is a copy of a waiting submission, and extends that one's deadline if so.
     pub fn merge_duplicate(&mut self, queued: &QueuedSubmission) -> bool {
         let deadline = get_deadline(queued).filter(|_| queued.backlog_class.is_none());
-        let deadlines = deadline.zip(self.deadlines.get_mut(&queued.submission.intent.id));
+        let deadlines = deadline.zip(self.deadlines.get_mut(&get_copy_key(queued)));
         deadlines.map(|(deadline, latest)| *latest = deadline.max(*latest)).is_some()
     }
 
@@ -92,14 +91,14 @@ impl Backlog {
 
     /// Whether nobody waits for the verdict of `queued` any more.
     pub fn is_expired(&self, now: Instant, queued: &QueuedSubmission) -> bool {
-        queued.backlog_class.is_some() && now >= self.deadlines[&queued.submission.intent.id]
+        queued.backlog_class.is_some() && now >= self.deadlines[&get_copy_key(queued)]
     }
 
     /// Returns the attempts that have waited for `queued`, oldest first. They are still counted.
     pub fn remove_submission(&mut self, queued: &QueuedSubmission) -> VecDeque<Box<QueuedSubmission>> {
         let Some(class) = queued.backlog_class else { return VecDeque::new() };
         self.class_bytes[class.get_index()] -= queued.get_memory_bytes();
-        self.deadlines.remove(&queued.submission.intent.id);
+        self.deadlines.remove(&get_copy_key(queued));
         let own_key = get_idempotency_key(queued).filter(|_| !self.has_earlier_attempt(queued));
         own_key.and_then(|key| self.keys.remove(key)).map(|(_, attempts)| attempts).unwrap_or_default()
     }
@@ -110,6 +109,10 @@ impl Backlog {
 fn get_deadline(queued: &QueuedSubmission) -> Option<Instant> {
     let is_abort = matches!(queued.submission.intent.operation, Operation::Abort);
     (queued.inbox_name.is_none() && !is_abort).then_some(queued.deadline)
+}
+
+fn get_copy_key(queued: &QueuedSubmission) -> CopyKey {
+    (queued.submission.intent.id, queued.separated.as_ref().map(|separated| separated.segment))
 }
 
 fn get_idempotency_key(queued: &QueuedSubmission) -> Option<&String> {

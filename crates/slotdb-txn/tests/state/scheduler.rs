@@ -651,7 +651,7 @@ fn large_range_deletion_finishes_although_each_load_is_followed_by_a_new_referen
 }
 
 #[test]
-fn copy_with_a_new_segment_is_requested_again_if_it_was_merged_into_an_expired_one() {
+fn copy_with_a_new_segment_is_not_merged_into_an_expired_one() {
     let mut database = TestDatabase::new();
     database.flush_to_checkpoint();
     let expiring = separate_operation(&mut database, 0, put_small_row(1));
@@ -670,11 +670,33 @@ fn copy_with_a_new_segment_is_requested_again_if_it_was_merged_into_an_expired_o
         awaited_time: Timestamp(0),
         clock: Default::default(),
     });
-    scenario.send_command(submit(renewed.clone()));
-    scenario.finish_loads();
-    assert_eq!((scenario.close_batch(), scenario.has_overflowed), (vec![], true));
     scenario.send_command(submit(renewed));
     scenario.finish_loads();
+    assert_eq!((scenario.close_batch(), scenario.has_overflowed), (vec![1], false));
     scenario.commit_batches();
     assert_eq!(scenario.get_text("seats", 1), "1");
+}
+
+#[test]
+fn hold_passes_a_backlog_of_forwarded_orders_but_no_inbox_object() {
+    let mut scenario = Scenario::start(TestDatabase::new());
+    let text = format!(r#""{}""#, "x".repeat(1000));
+    let create_order = |key: i64| Operation::Insert(create_insert("orders", key, &text));
+    let create_command = |writer: u128, inbox_name, operations: Vec<Operation>| {
+        let intents = (0..).zip(operations).map(|(sequence, operation)| create_intent(writer, sequence, 0, operation));
+        let submissions = intents.map(|intent| EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent }));
+        Command::Submit { submissions: submissions.collect(), inbox_name, received_at: Instant(1) }
+    };
+    scenario.send_input(SchedulerInput::Commands(vec![
+        create_command(1, None, (0..100).map(create_order).collect()),
+        create_command(2, None, vec![create_order(100)]),
+        create_command(3, None, vec![put_small_row(1)]),
+        create_command(4, None, vec![put_small_row(2)]),
+        create_command(5, Some(InboxName { node_id: NodeId(1), number: 1 }), vec![create_order(101)]),
+        create_command(6, None, vec![create_order(102)]),
+        create_command(7, None, vec![put_small_row(3)]),
+    ]));
+    let mut writers = scenario.close_batch();
+    writers.dedup();
+    assert_eq!(writers, [1, 3, 4, 2, 5, 7, 6]);
 }

@@ -176,10 +176,6 @@ impl Queues {
                         (queued.received_at, matches!(queued.submission.intent.operation, Operation::Insert(_)))
                     });
                 }
-                // A copy with a newer segment may have been merged into one that has waited until its own expired.
-                if queued.separated.as_ref().is_some_and(|separated| !sequencer.may_reference(separated, time)) {
-                    self.backlog.request_resend(&queued);
-                }
                 if was_row_unwritten && find_row_write(&queued, sequencer) == Some(true) {
                     self.progress.created.extend(queued.inbox_name.map(|name| (name, queued.submission.intent.id)));
                 }
