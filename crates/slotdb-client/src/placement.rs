@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{Advice, ClientRequest, ClientResponse, CreditLimits, Placement};
+use slotdb_format::wire::{Advice, ClientRequest, ClientResponse, Placement};
 
 use super::link::Node;
 use super::liveness::Liveness;
@@ -195,8 +195,8 @@ impl Client {
         let request_ids = self.pending.find_requests(PendingRequest::is_in_flight);
         self.relocation.secondary = Some((old_id, Secondary::Draining { liveness, request_ids }));
         self.relocation.remaining_probe_count = 0;
-        // The new node sends a limit only if the initial one does not do. The draining writes still count.
-        self.pending.send_queue.credit_limits = self.pending.send_queue.credit_limits.join(CreditLimits::INITIAL);
+        // The draining writes still count.
+        self.pending.send_queue.inherit_credit_limits();
         self.pending.send_queue.inherit_rate_limits();
         if self.relocation.is_leaving {
             self.close_secondary();

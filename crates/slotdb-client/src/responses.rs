@@ -80,11 +80,11 @@ impl Client {
                 }
             }
             ClientResponse::WatchPage { .. } | ClientResponse::WatchProgress { .. } => unreachable!("it was handled"),
-            ClientResponse::CreditLimit(limit) => {
-                self.pending.send_queue.credit_limits =
-                    CreditLimits::from_single(limit.try_into().unwrap_or(usize::MAX))
-            }
-            ClientResponse::CreditLimits(limits) => self.pending.send_queue.credit_limits = limits,
+            ClientResponse::CreditLimit(limit) => self
+                .pending
+                .send_queue
+                .set_credit_limits(CreditLimits::from_single(limit.try_into().unwrap_or(usize::MAX))),
+            ClientResponse::CreditLimits(limits) => self.pending.send_queue.set_credit_limits(limits),
             ClientResponse::RateLimits(limits) => self.pending.send_queue.set_rate_limits(now, limits),
             ClientResponse::Pong => {
                 if let Some(liveness) = self.link.get_liveness() {

@@ -1,7 +1,8 @@
 //! The requests that wait to be sent, the credit that writes need for it, and the rate limits of reads and bulk writes.
 //!
 //! Each flow of writes has its own queue and its own credit, so neither a read nor an urgent or small write waits behind
-//! large ones. Among the requests that may be sent, bulk writes are last, and otherwise the oldest is first. See
+//! large ones. A bulk write also counts the smaller ones against its limit: each of thousands of connections has a large
+//! order so rarely that no limit of its own flow would hold it back. Among the requests that may be sent, bulk writes are last, and otherwise the oldest is first. See
 //! `journal/credits.md` and `journal/rate-limits.md`.
 
 use std::collections::BTreeSet;
@@ -72,7 +73,10 @@ pub(super) struct SendQueue {
     queued_write_count: usize,
     reads: FlowQueue,
     exempt: BTreeSet<RequestId>,
-    pub credit_limits: CreditLimits,
+    credit_limits: CreditLimits,
+    /// An earlier connection's limit for bulk writes. A node that needs a low one sends it before its first verdict, so each
+    /// answer doubles it. Without it, the next node would get the whole backlog at once.
+    inherited_bulk_limit: usize,
     rate_limits: RateLimits,
     /// `rate_limits` is from an earlier connection. Without it, the next node would get the whole backlog at once.
     are_rate_limits_inherited: bool,
@@ -100,6 +104,7 @@ impl Default for SendQueue {
             reads,
             exempt,
             credit_limits: CreditLimits::INITIAL,
+            inherited_bulk_limit: usize::MAX,
             rate_limits,
             are_rate_limits_inherited: false,
             read_window: usize::MAX,
@@ -123,6 +128,7 @@ pub(super) fn get_bulk_share(limit: usize) -> usize {
 impl SendQueue {
     /// For the next connection.
     pub fn reset_credit(&mut self) {
+        self.inherit_credit_limits();
         self.credit_limits = CreditLimits::INITIAL;
         self.flows.iter_mut().chain([&mut self.reads]).for_each(|flow| flow.is_blocked = false);
         self.read_window = INITIAL_WINDOW;
@@ -132,6 +138,18 @@ impl SendQueue {
     /// For a connection that has opened. `backlog_age` is that of the oldest request.
     pub fn start_bulk_window(&mut self, backlog_age: Duration) {
         self.bulk_window = if backlog_age > RateLimits::MAX_INTERVAL / 2 { INITIAL_WINDOW } else { usize::MAX };
+    }
+
+    /// The current connection has been replaced. The new node sends a limit only if the initial one does not do.
+    pub fn inherit_credit_limits(&mut self) {
+        if self.credit_limits.bulk < CreditLimits::INITIAL.bulk {
+            self.inherited_bulk_limit = self.credit_limits.bulk;
+        }
+        self.credit_limits = self.credit_limits.join(CreditLimits::INITIAL);
+    }
+
+    pub fn set_credit_limits(&mut self, limits: CreditLimits) {
+        (self.credit_limits, self.inherited_bulk_limit) = (limits, usize::MAX);
     }
 
     /// The current connection has been replaced.
@@ -151,6 +169,7 @@ impl SendQueue {
     /// A node sends no rate limits while it needs none, so the inherited ones end gradually.
     pub fn record_answer(&mut self) {
         (self.read_window, self.bulk_window) = (self.read_window.saturating_add(1), self.bulk_window.saturating_add(1));
+        self.inherited_bulk_limit = self.inherited_bulk_limit.saturating_mul(2);
         if self.are_rate_limits_inherited {
             let RateLimits { read_interval, bulk_interval } = &mut self.rate_limits;
             for interval in [read_interval, bulk_interval] {
@@ -196,12 +215,15 @@ impl SendQueue {
             let read = is_window_open.then(|| self.reads.find_sendable(now, true, &mut self.delay_end)).flatten();
             next = self.exempt.first().copied().into_iter().chain(read).min().map(|request_id| (false, request_id));
         }
+        let (bulk_limit, mut bulk_cost) = (self.credit_limits.bulk.min(self.inherited_bulk_limit), 0);
         for (index, flow) in self.flows.iter_mut().enumerate().take_while(|_| self.queued_write_count > 0) {
             let is_bulk = !WriteCharge::is_urgent_flow(index);
             if is_bulk && self.bulk_in_flight_count >= self.bulk_window {
                 continue;
             }
-            let has_credit = flow.in_flight_cost < self.credit_limits.get_flow_limit(index);
+            bulk_cost += if is_bulk { flow.in_flight_cost } else { 0 };
+            let has_credit =
+                if is_bulk { bulk_cost < bulk_limit } else { flow.in_flight_cost < self.credit_limits.urgent };
             let has_capacity = has_credit && has_capacity && (has_bulk_capacity || !is_bulk);
             if let Some(request_id) = flow.find_sendable(now, has_capacity, &mut self.delay_end) {
                 next = next.into_iter().chain([(is_bulk, request_id)]).min();

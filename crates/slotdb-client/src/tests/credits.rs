@@ -119,3 +119,31 @@ fn hold_passes_bulk_writes_that_fill_the_credit_and_the_limits_of_its_client() {
         assert_eq!(Some(scenario.take_submissions()[0].0.intent.id), hold.intent_id);
     }
 }
+
+#[test]
+fn large_bulk_write_takes_its_turn_among_smaller_ones() {
+    let mut scenario = Scenario::new();
+    let started = [1, 1, LARGE_BYTES, 1].map(|value_bytes| scenario.start_request(create_transaction(value_bytes)));
+    scenario.respond(ClientResponse::CreditLimit(1));
+    let sent_counts = [0, 1, 2].map(|index| {
+        let sent_count = scenario.take_submissions().len();
+        scenario.commit_intent(started[index], index as u64 + 1);
+        sent_count
+    });
+    assert_eq!(sent_counts, [1, 1, 2]);
+}
+
+#[test]
+fn low_limit_outlasts_its_connection_and_ends_if_the_next_node_sends_none() {
+    let mut scenario = Scenario::new();
+    let started = [0; 40].map(|_| scenario.start_request(create_transaction(1000)));
+    scenario.respond(ClientResponse::CreditLimit(1000));
+    assert_eq!(scenario.take_submissions().len(), 1);
+    scenario.reset_connection();
+    assert_eq!(scenario.take_submissions().len(), 1);
+    let sent_counts = (0..6).map(|index| {
+        scenario.commit_intent(started[index], index as u64 + 1);
+        scenario.take_submissions().len()
+    });
+    assert_eq!(sent_counts.sum::<usize>(), started.len() - 1);
+}
