@@ -5,6 +5,7 @@
 //! submissions, and a change of leader only means sending them again.
 
 mod clock;
+mod credit_control;
 mod election;
 mod follower;
 mod inbox;

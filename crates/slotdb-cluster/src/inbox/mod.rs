@@ -64,9 +64,10 @@ impl SubmissionQueue {
         self.0.pop_front()
     }
 
-    /// Drops the groups without a pending submission.
+    /// Drops the submissions that are no longer pending.
     pub fn retain_pending(&mut self, is_pending: impl Fn(&IntentId) -> bool) {
-        self.0.retain(|group| group.iter().any(|submission| is_pending(&submission.get_id())));
+        let submissions = std::mem::take(&mut self.0).into_iter().flatten();
+        submissions.filter(|submission| is_pending(&submission.get_id())).for_each(|submission| self.push(submission));
     }
 }
 

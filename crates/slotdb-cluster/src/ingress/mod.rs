@@ -28,7 +28,8 @@ use slotdb_format::ids::{ConnectionId, IntentId, Position};
 use slotdb_format::log::{Batch, StoredVerdict};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{
-    ClientResponse, EncodedSubmission, FlowStatus, SizeClass, SubmissionGroup, WriteCharge, WriteLimit, v3,
+    ClientResponse, EncodedSubmission, FlowStatus, SizeClass, SubmissionGroup, WriteCharge, WriteLimit, get_timeout_ms,
+    v3,
 };
 use slotdb_format::write_stage::is_sampled;
 use slotdb_format::writer_day::WriterDay;
@@ -65,8 +66,6 @@ pub(super) struct Ingress {
     pending: PendingTable<Pending>,
     /// See [`ReceivedSubmission::with_checked_repeats`].
     checked_connections: HashSet<ConnectionId>,
-    /// The latest `LeaderView::grant`'s.
-    resend_token: u64,
     /// Incremented when every id must be looked up again.
     state_generation: u32,
     /// When the state last skipped entries.
@@ -81,6 +80,7 @@ pub(super) struct Ingress {
     forward_times: ForwardTimes,
     /// That of the last step's [`Pacing`].
     pub poll_interval: Duration,
+    pub client_thread_delay: Duration,
     fold_requests: VecDeque<PeerMessage>,
     inbox: InboxWriter,
     direct_writer: DirectWriter,
@@ -104,7 +104,6 @@ impl Ingress {
             committed_run: Vec::new(),
             pending: PendingTable::default(),
             checked_connections: HashSet::default(),
-            resend_token: 0,
             state_generation: 0,
             skipped_at: None,
             first_writer_day: WriterDay::default(),
@@ -119,6 +118,7 @@ impl Ingress {
             is_forward_due: false,
             forward_times: ForwardTimes::default(),
             poll_interval: Duration::ZERO,
+            client_thread_delay: Duration::ZERO,
             fold_requests: VecDeque::new(),
             inbox: InboxWriter::new(config.node_id),
             direct_writer: DirectWriter::new(config.tuning.max_fold_delay),
@@ -157,9 +157,20 @@ impl Ingress {
         }
         let has_v4_peers = replica.state.get_catalog().get_cluster_version() < ClusterVersion::V5;
         for ReceivedSubmission {
-            mut submission, mut copy, route, is_never_stored, is_urgent, separable_bytes, ..
+            mut submission,
+            mut copy,
+            route,
+            is_never_stored,
+            is_urgent,
+            separable_bytes,
+            read_at,
+            ..
         } in submissions
         {
+            if let Some(read_at) = read_at {
+                let timeout_ms = get_timeout_ms(now, submission.get_deadline(read_at));
+                submission = submission.with_timeout_ms(timeout_ms);
+            }
             if has_v4_peers && let Some(converted) = v3::convert_for_peers(&submission) {
                 (submission, copy) = (converted.clone(), converted);
             }
@@ -382,11 +393,10 @@ impl Ingress {
         self.forward_queue.segments.update_state(now, view.follower_count + 1, replica);
         self.direct_path.detection_delay = view.detection_delay;
         self.credits.set_leader_limit(view.grant.map(|grant| grant.limit), view.follower_count + 1);
-        if let Some(grant) = view.grant
-            && std::mem::replace(&mut self.resend_token, grant.resend_token) != grant.resend_token
-        {
-            self.forward_pending();
-        }
+        // A write and its verdict both wait for the client's thread, and no hold waits for a segment's job.
+        let thread_delay = (self.client_thread_delay * 2).max(self.forward_queue.segments.get_build_delay(now) / 2);
+        self.credits.record_own_delays(now, thread_delay, view.link_delay, self.get_backlog_share() >= 1.0);
+        view.grant.into_iter().for_each(|grant| self.sweep.record_resend_token(now, grant.resend_token));
         let first_writer_day = replica.state.get_catalog().get_first_writer_day();
         if std::mem::replace(&mut self.first_writer_day, first_writer_day) != first_writer_day {
             self.recheck_pending();
@@ -407,7 +417,9 @@ impl Ingress {
         );
         self.run_sweep_step(now, replica, effects);
         while let Some(intent_id) = self.credits.poll_released(effects) {
-            if let Some(pending) = self.pending.get_mut(&intent_id) {
+            if !self.drop_if_unawaited(now, intent_id)
+                && let Some(pending) = self.pending.get_mut(&intent_id)
+            {
                 self.credits.force_credit(&mut pending.accounted);
                 self.advance_pending(now, intent_id, &LoadedRecords::default(), replica, effects);
             }

@@ -222,6 +222,12 @@ impl Pending {
         now >= self.deadline && !self.is_stored()
     }
 
+    /// Whether it has waited for credit for half of its timeout. As in a client, the rest is left for a verdict, so that a
+    /// lasting overload ends in refusals and not in unknown outcomes.
+    pub fn is_credit_overdue(&self, now: Instant) -> bool {
+        !self.accounted.has_credit() && now - self.received_at > self.deadline - now
+    }
+
     pub fn is_withheld(&self) -> bool {
         matches!(self.stage, Stage::Withheld)
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{ConnectionId, IntentId};
 use slotdb_format::time::Instant;
+use slotdb_format::wire::{Refusal, WriteLimit};
 use slotdb_txn::LoadedRecords;
 
 use super::Ingress;
@@ -27,6 +28,12 @@ pub(super) struct Sweep {
     /// The connections that closed before the running sweep started, and those that closed later.
     closed: HashSet<ConnectionId>,
     newly_closed: HashSet<ConnectionId>,
+    /// The `CreditGrant::resend_token` that the node has acted on.
+    resend_token: u64,
+    /// When it changed, until the sweep that resends starts.
+    token_changed_at: Option<Instant>,
+    /// The leader may have discarded the attempts that were sent until then.
+    discarded_until: Option<Instant>,
 }
 
 impl Sweep {
@@ -37,6 +44,22 @@ impl Sweep {
 
     pub fn record_closed(&mut self, connection_id: ConnectionId) {
         self.newly_closed.insert(connection_id);
+    }
+
+    /// A new token says that the leader has discarded some submissions, but not which. It answers most others within
+    /// `SWEEP_INTERVAL`, so only those that are still pending then are sent again.
+    pub fn record_resend_token(&mut self, now: Instant, resend_token: u64) {
+        if let Some(changed_at) = self.token_changed_at.take_if(|changed_at| now - *changed_at >= SWEEP_INTERVAL) {
+            self.discarded_until = Some(changed_at);
+            self.request_sweep();
+        }
+        if self.token_changed_at.is_none() && std::mem::replace(&mut self.resend_token, resend_token) != resend_token {
+            self.token_changed_at = Some(now);
+        }
+    }
+
+    fn is_closed(&self, connection_id: ConnectionId) -> bool {
+        self.closed.contains(&connection_id) || self.newly_closed.contains(&connection_id)
     }
 }
 
@@ -56,6 +79,7 @@ impl Ingress {
                 break;
             }
             if pending.is_expired(now)
+                || pending.is_credit_overdue(now)
                 || self.has_closed_connection(pending)
                 || self.needs_resend(now, pending)
                 || self.needs_route(pending)
@@ -80,6 +104,7 @@ impl Ingress {
 
     fn needs_resend(&self, now: Instant, pending: &Pending) -> bool {
         matches!(pending.forwarding, Forwarding::Sent { generation } if generation != self.forward_queue.generation)
+            || (pending.is_forwarded() && Some(pending.renewed_at) <= self.sweep.discarded_until)
             || pending.is_renewal_due(now)
             || pending.is_attempt_ending(now)
             || pending.has_expired_segment(self.forward_queue.segments.log_time)
@@ -93,25 +118,33 @@ impl Ingress {
         pending.accounted.has_credit() && (!pending.is_checked(self.state_generation) || needs_path)
     }
 
+    /// Returns whether the submission has been removed, because it has expired or all its connections have closed.
+    pub(super) fn drop_if_unawaited(&mut self, now: Instant, intent_id: IntentId) -> bool {
+        let Some(pending) = self.pending.get_mut(&intent_id) else { return false };
+        pending.other_connections.retain(|connection_id| !self.sweep.is_closed(*connection_id));
+        if pending.is_expired(now) {
+            self.counters.expired_count += 1;
+        } else if !self.sweep.is_closed(pending.connection_id) || pending.is_stored() {
+            // An acknowledged row counts against the direct path until it is folded, with or without its client.
+            return false;
+        } else if let Some(connection_id) = pending.other_connections.pop() {
+            pending.connection_id = connection_id;
+            return false;
+        } else {
+            self.counters.abandoned_count += 1;
+        }
+        self.remove_pending(intent_id).is_some()
+    }
+
     fn sweep_submission(&mut self, now: Instant, intent_id: IntentId, replica: &mut Replica, effects: &mut Effects) {
+        self.drop_if_unawaited(now, intent_id);
         let Some(needs_resend) = self.pending.get(&intent_id).map(|pending| self.needs_resend(now, pending)) else {
             return;
         };
         let pending = self.pending.get_mut(&intent_id).expect("it was just found");
-        if pending.is_expired(now) {
-            self.counters.expired_count += 1;
-            return drop(self.remove_pending(intent_id));
-        }
-        pending.other_connections.retain(|connection_id| !self.sweep.closed.contains(connection_id));
-        // An acknowledged row counts against the direct path until it is folded, with or without its client.
-        if self.sweep.closed.contains(&pending.connection_id) && !pending.is_stored() {
-            match pending.other_connections.pop() {
-                Some(connection_id) => pending.connection_id = connection_id,
-                None => {
-                    self.counters.abandoned_count += 1;
-                    return drop(self.remove_pending(intent_id));
-                }
-            }
+        if pending.is_credit_overdue(now) {
+            effects.counters.refusal_count += 1;
+            return self.fail_pending(intent_id, Refusal::LimitReached(WriteLimit::Credit).into(), effects);
         }
         if pending.is_renewal_due(now) {
             pending.renewed_at = now;

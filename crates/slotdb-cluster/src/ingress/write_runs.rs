@@ -3,6 +3,7 @@
 
 use slotdb_format::ids::Position;
 use slotdb_format::model::{Outcome, Route, Submission, Verdict};
+use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, EncodedSubmission};
 
 /// A validated submission.
@@ -18,6 +19,8 @@ pub struct ReceivedSubmission {
     pub is_urgent: bool,
     /// See [`slotdb_format::model::Operation::get_separable_bytes`].
     pub separable_bytes: u32,
+    /// When it was read from its socket. Its timeout counts from then, or else from when the node gets it.
+    pub read_at: Option<Instant>,
 }
 
 impl ReceivedSubmission {
@@ -30,6 +33,7 @@ impl ReceivedSubmission {
             is_never_stored: false,
             is_urgent: false,
             separable_bytes: 0,
+            read_at: None,
         }
     }
 

@@ -2,7 +2,6 @@
 
 mod announcer;
 mod barriers;
-mod credits;
 mod epoch;
 mod fold;
 mod followers;
@@ -30,7 +29,6 @@ use slotdb_log::{EpochEvent, EpochTag, HedgeDelays, LogError, LogWriter, MAX_LIN
 use slotdb_txn::scheduler::Report;
 
 use self::barriers::Barriers;
-use self::credits::{CreditControl, LoadSample};
 use self::epoch::LeaderEpoch;
 use self::fold::{ActiveEpoch, FoldTask};
 use self::followers::{Followers, WriterProgress};
@@ -42,6 +40,7 @@ use super::clock::LogClock;
 use super::follower::TakeoverPlan;
 use super::replica::Replica;
 use super::{NodeConfig, OperationId, Output, PeerLink};
+use crate::credit_control::{CreditControl, LoadSample};
 use crate::election::leader_view::{LeaderHealth, LeaderView};
 use crate::election::store_silence::StoreSilence;
 use crate::election::timeouts::Timeouts;
@@ -192,6 +191,7 @@ impl Leader {
             grant: Some(self.get_grant()),
             follower_count,
             is_local: true,
+            link_delay: self.followers.get_link_delay(now),
             is_taking_over: !self.is_active(),
             is_partitioned: self.isolation.is_awaiting_takeover(now, timeouts) && self.is_partitioned(now, timeouts),
             ..LeaderView::default()
@@ -369,7 +369,7 @@ impl Leader {
             Report::Progress { released_bytes, backlog, objects, created, position } => {
                 self.scheduler.record_progress(released_bytes, backlog);
                 let sample = LoadSample {
-                    sequencer_delay: self.scheduler.get_queueing_delay(now),
+                    queue_delay: self.scheduler.get_queueing_delay(now),
                     link_delay: self.followers.get_link_delay(now),
                     put_latency: effects.store_latency.put.get_typical(),
                     is_memory_low: backlog.is_nearly_full

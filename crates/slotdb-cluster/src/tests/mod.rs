@@ -1,5 +1,6 @@
 //! Scripted scenarios for one [`crate::Node`]. The test plays the store and the other nodes.
 
+mod admission;
 mod checkpoint_age;
 mod direct_inserts;
 mod elections;

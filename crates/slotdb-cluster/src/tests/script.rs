@@ -15,7 +15,7 @@ use slotdb_format::wire::{ClientRequest, ClientResponse, NodeRole};
 use slotdb_txn::Checkpoint;
 use slotdb_txn::scheduler::Report;
 
-use crate::wire::{Heartbeat, PeerMessage};
+use crate::wire::{CreditGrant, Heartbeat, PeerMessage};
 use crate::{CloseCause, Input, Node, NodeConfig, NodeTuning, OperationId, Output, PeerLink};
 
 pub const OWN_ADDRESS: &str = "own";
@@ -66,6 +66,7 @@ pub struct Script {
     pub leader_store_lost_at: Option<Instant>,
     /// As in the heartbeats of `LEADER`.
     pub leader_put_latency: Duration,
+    pub resend_token: u64,
     /// Another follower sends a `PreVote` every 10 ms.
     pub is_other_voting: bool,
     /// The objects of the node's PUTs, in order.
@@ -117,6 +118,7 @@ impl Script {
             is_leader_blocked: false,
             leader_store_lost_at: None,
             leader_put_latency: Duration::from_millis(2 * PUT_LATENCY_MS),
+            resend_token: 0,
             is_other_voting: false,
             put_names: Vec::new(),
             responses: Vec::new(),
@@ -304,6 +306,7 @@ impl Script {
             standby_addresses: followers.iter().take(2).map(|address| address.to_string()).collect(),
             put_latency: self.leader_put_latency,
             follower_count: followers.len() as u32,
+            grant: CreditGrant { limit: 0, resend_token: self.resend_token },
             ..Heartbeat::default()
         }
     }

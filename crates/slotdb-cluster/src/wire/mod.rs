@@ -199,9 +199,9 @@ pub enum AccessReport {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CreditUsage {
-    /// Of all pending submissions of the sender.
+    /// Of the pending submissions of the sender that have credit.
     pub pending_cost: usize,
-    /// The highest unanswered cost of any of its connections in one size class, since its last report.
+    /// The highest credit limit that would have held back a noticeable part of its submissions since its last report.
     pub largest_flow_cost: usize,
 }
 

@@ -131,7 +131,6 @@ impl RateLimits {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
 #[non_exhaustive]
 pub enum WriteLimit {
-    /// Only a client reports it.
     #[error("the cluster is at its capacity: the write waited for credit for half of its timeout")]
     Credit,
     #[error("the node has reached its limit of {0} pending writes")]

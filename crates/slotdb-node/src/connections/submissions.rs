@@ -74,7 +74,8 @@ impl SubmissionChecker {
         self.unchecked_bytes > MAX_FRAME_BYTES
     }
 
-    pub fn add_submission(&mut self, submission: ReceivedSubmission, sample: Option<Sample>) {
+    pub fn add_submission(&mut self, mut submission: ReceivedSubmission, sample: Option<Sample>) {
+        submission.read_at = Some(slotdb_store::read_monotonic_clock());
         if submission.get_byte_count() > MAX_INLINE_BYTES {
             self.unchecked_bytes += submission.get_byte_count();
             self.unchecked.push_back((submission, sample));

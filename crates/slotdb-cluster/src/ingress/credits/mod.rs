@@ -1,9 +1,11 @@
-//! Passes the leader's credit limit on to the connections, and holds the writes that exceed it.
+//! Passes the credit limit on to the connections, and holds the writes that exceed it.
 //!
-//! A *flow* is the writes of one connection with one size class and urgency. Flows share no queue: a write waits only for answers
-//! to its own flow. A client that knows its limit keeps its excess itself, so only the writes that were in transit
-//! when the limit fell wait here. Any other client is refused once a second limit waits.
-//! See `journal/credits.md`.
+//! A *flow* is the writes of one connection with one size class and urgency. A write waits for answers to its own flow,
+//! and for room in the [`windows`] that bound all flows together. A client that knows its limit keeps its excess itself,
+//! so a flow has at most that limit and one write here. Any other client is refused once a second limit waits.
+//! See `journal/credits.md` and `journal/admission.md`.
+
+mod windows;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,12 +16,18 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::{
     CreditLimits, EncodedSubmission, MAX_CREDIT_LIMIT, Refusal, WRITE_OVERHEAD_COST, WriteCharge, WriteLimit,
 };
+use slotdb_log::MAX_LINK_DELAY;
 
+use self::windows::{FlowCostHistogram, Windows};
+use crate::credit_control::{CreditControl, LoadSample};
 use crate::node::config::NodeTuning;
 use crate::node::effects::Effects;
 use crate::wire::{CreditUsage, MIN_CLUSTER_COST, PeerMessage, STANDBY_PING_INTERVAL};
 
 const REPORT_INTERVAL: Duration = STANDBY_PING_INTERVAL.saturating_mul(2);
+/// What the node's own control takes for the latency of a PUT. Its queues are ahead of the store and show a change at once,
+/// and a measured latency would rise with the queue of a full link.
+const OWN_CONTROL_LATENCY: Duration = MAX_LINK_DELAY.saturating_mul(2);
 
 /// That of a large bulk write. A small urgent one has rank 0, and a higher rank is refused earlier.
 const MAX_RANK: usize = 2;
@@ -45,6 +53,8 @@ struct WaitingQueue {
     /// Oldest first. Some may no longer be pending.
     intent_ids: VecDeque<IntentId>,
     cost: usize,
+    /// The flow is among the ready ones of its window.
+    is_ready: bool,
 }
 
 /// The flows of one connection.
@@ -81,8 +91,9 @@ pub(super) struct NodeUsage {
     base_class: SentTotals,
     urgent: SentTotals,
     bulk: SentTotals,
-    /// The highest of `Account::sent_costs` that a submission has caused since the last report.
-    largest_flow_cost: usize,
+    windows: Windows,
+    /// Of the submissions that have got credit since the last report.
+    flow_costs: FlowCostHistogram,
     max_pending_count: usize,
     max_pending_bytes: usize,
     max_state_bytes: usize,
@@ -92,6 +103,8 @@ pub(crate) struct Credits {
     accounts: HashMap<ConnectionId, Account>,
     usage: NodeUsage,
     leader_limit: usize,
+    /// The leader cannot see the queues of this node's own link and threads.
+    own_control: CreditControl,
     node_count: usize,
     /// The accounts with a submission that was added or removed since `poll_released` last returned `None`.
     changed_ids: Vec<ConnectionId>,
@@ -106,13 +119,15 @@ impl Credits {
             base_class: SentTotals::default(),
             urgent: SentTotals::default(),
             bulk: SentTotals::default(),
-            largest_flow_cost: 0,
+            windows: Windows::default(),
+            flow_costs: FlowCostHistogram::default(),
             max_pending_count: tuning.max_pending_intents,
             max_pending_bytes: tuning.max_pending_bytes,
             max_state_bytes: tuning.max_memory_state_bytes,
         };
         let (accounts, changed_ids, reported_at) = Default::default();
-        Self { accounts, usage, leader_limit: MAX_CREDIT_LIMIT, node_count: 1, changed_ids, reported_at }
+        let own_control = CreditControl::new(reported_at, MAX_CREDIT_LIMIT);
+        Self { accounts, usage, leader_limit: MAX_CREDIT_LIMIT, own_control, node_count: 1, changed_ids, reported_at }
     }
 
     /// The latest limit of any leader.
@@ -125,6 +140,21 @@ impl Credits {
         (self.leader_limit, self.node_count) = (leader_limit.unwrap_or(self.leader_limit), node_count);
     }
 
+    /// `thread_delay` is the wait for this node's threads. See [`LoadSample`] for the others.
+    pub(super) fn record_own_delays(
+        &mut self,
+        now: Instant,
+        thread_delay: Duration,
+        link_delay: Duration,
+        is_memory_low: bool,
+    ) {
+        // The node yields before the leader lowers the limit of all.
+        let link_delay = link_delay + MAX_LINK_DELAY / 2;
+        let sample =
+            LoadSample { queue_delay: thread_delay, link_delay, put_latency: OWN_CONTROL_LATENCY, is_memory_low };
+        self.own_control.record_sample(now, sample);
+    }
+
     /// The cost of the base class's submissions that are on their way through the cluster.
     pub fn get_base_class_cost(&self) -> usize {
         self.usage.base_class.cost
@@ -132,8 +162,9 @@ impl Credits {
 
     /// For a run of submissions that `connection_id` has sent.
     pub(super) fn open_account(&mut self, connection_id: ConnectionId) -> (&mut Account, &mut NodeUsage) {
-        let limits = self.compute_limits();
-        let account = self.accounts.entry(connection_id).or_insert_with(Account::new);
+        self.accounts.entry(connection_id).or_insert_with(Account::new);
+        let limits = self.update_limits();
+        let account = self.accounts.get_mut(&connection_id).expect("it was just inserted");
         account.mark_changed(connection_id, &mut self.changed_ids);
         account.flow_limits = limits;
         (account, &mut self.usage)
@@ -170,24 +201,26 @@ impl Credits {
         account.pending_count > 0
     }
 
-    /// The next waiting submission whose flow has credit. The caller passes it to `force_credit` if it is still pending.
-    /// Meanwhile it tells the changed connections their limits.
+    /// The next waiting submission whose flow has credit and whose window has room. The caller passes it to
+    /// `force_credit` if it is still pending. Meanwhile it tells the changed connections their limits.
     pub(super) fn poll_released(&mut self, effects: &mut Effects) -> Option<IntentId> {
-        let limits = self.compute_limits();
-        while let Some(&connection_id) = self.changed_ids.last() {
+        let limits = self.update_limits();
+        while let Some(connection_id) = self.changed_ids.pop() {
             let account = self.accounts.get_mut(&connection_id).expect("a changed account exists");
-            let queues = account.waiting.iter_mut().flat_map(|queues| queues.iter_mut()).enumerate();
-            let mut open_queues =
-                queues.filter(|(index, _)| account.sent_costs[*index] < limits.get_flow_limit(*index));
-            if let Some(intent_id) = open_queues.find_map(|(_, queue)| queue.intent_ids.pop_front()) {
-                return Some(intent_id);
-            }
-            self.changed_ids.pop();
             account.is_changed = false;
+            account.queue_ready_flows(connection_id, limits, &mut self.usage.windows);
             if !account.is_closed {
                 account.update_client(connection_id, limits, effects);
             } else if account.pending_count == 0 {
                 self.accounts.remove(&connection_id);
+            }
+        }
+        while let Some((connection_id, flow_index)) = self.usage.windows.pop_ready_flow() {
+            if let Some(account) = self.accounts.get_mut(&connection_id)
+                && let Some(intent_id) = account.pop_ready_submission(flow_index, limits)
+            {
+                account.mark_changed(connection_id, &mut self.changed_ids);
+                return Some(intent_id);
             }
         }
         None
@@ -199,10 +232,26 @@ impl Credits {
             return None;
         }
         self.reported_at = now;
-        let largest_flow_cost = std::mem::take(&mut self.usage.largest_flow_cost);
-        let pending_cost = self.usage.pending_bytes + self.usage.pending_count * WRITE_OVERHEAD_COST;
-        (largest_flow_cost > 0 && pending_cost > MIN_CLUSTER_COST / self.node_count / 2)
+        let flow_limit = std::mem::take(&mut self.usage.flow_costs).find_noticeable_limit()?;
+        let largest_flow_cost = flow_limit.max(self.usage.windows.get_largest_cost() / self.accounts.len().max(1));
+        let pending_cost = self.usage.urgent.cost + self.usage.bulk.cost;
+        let own_usage = CreditUsage { pending_cost: pending_cost.saturating_mul(self.node_count), largest_flow_cost };
+        self.own_control.record_usage(None, own_usage);
+        (pending_cost > MIN_CLUSTER_COST / self.node_count / 2)
             .then_some(PeerMessage::ReportUsage(CreditUsage { pending_cost, largest_flow_cost }))
+    }
+
+    fn get_lowest_limit(&self) -> usize {
+        self.leader_limit.min(self.own_control.get_limit())
+    }
+
+    /// Resizes the windows, with the same least sizes as in [`Self::compute_limits`], and returns the flows' limits.
+    fn update_limits(&mut self) -> CreditLimits {
+        let size = self.get_lowest_limit().saturating_mul(self.accounts.len()).max(1);
+        let windows = &mut self.usage.windows;
+        (windows.large_size, windows.shared_size) = (size, size.max(MIN_CLUSTER_COST / self.node_count));
+        windows.urgent_size = windows.shared_size.max(self.usage.bulk.cost);
+        self.compute_limits()
     }
 
     /// No flow gets more than what is left of the node's limits, so the flows together stay below them. The share of
@@ -212,7 +261,8 @@ impl Credits {
         let (usage, min_cost) = (&self.usage, MIN_CLUSTER_COST / self.node_count);
         let free_count = usage.get_max_count(false).saturating_sub(usage.pending_count);
         let free_cost = usage.get_free_bytes(MAX_RANK).min(free_count.saturating_mul(WRITE_OVERHEAD_COST));
-        let bulk = self.leader_limit.min(free_cost).max(min_cost / usage.base_class.flow_count.max(1)).max(1);
+        let flow_count = usage.base_class.flow_count + usage.windows.count_ready_flows();
+        let bulk = self.get_lowest_limit().min(free_cost).max(min_cost / flow_count.max(1)).max(1);
         let urgent = bulk.max(usage.bulk.cost.max(min_cost) / usage.urgent.flow_count.max(1)).min(MAX_CREDIT_LIMIT);
         CreditLimits { bulk, urgent }
     }
@@ -291,7 +341,9 @@ impl Account {
         usage.pending_bytes += charge.byte_count as usize;
         let limit = self.flow_limits.get_flow_limit(charge.get_flow_index());
         let is_first = self.get_queue(charge).is_none_or(|queue| queue.intent_ids.is_empty());
-        if (self.sent_costs[charge.get_flow_index()] < limit && is_first) || submission.is_abort() {
+        let has_credit =
+            self.sent_costs[charge.get_flow_index()] < limit && usage.windows.is_open(charge.get_flow_index());
+        if (has_credit && is_first) || submission.is_abort() {
             self.add_sent_cost(&mut accounted, usage);
         } else {
             let queue = self.get_queue_mut(charge);
@@ -299,6 +351,23 @@ impl Account {
             queue.cost += charge.get_cost();
         }
         accounted
+    }
+
+    fn queue_ready_flows(&mut self, connection_id: ConnectionId, limits: CreditLimits, windows: &mut Windows) {
+        for (index, queue) in self.waiting.iter_mut().flat_map(|queues| queues.iter_mut()).enumerate() {
+            if !queue.intent_ids.is_empty() && !queue.is_ready && self.sent_costs[index] < limits.get_flow_limit(index)
+            {
+                queue.is_ready = true;
+                windows.get_window(index).ready_flows.push_back((connection_id, index));
+            }
+        }
+    }
+
+    /// The flow has had its turn. If its limit has fallen meanwhile, its next answer makes it ready again.
+    fn pop_ready_submission(&mut self, flow_index: usize, limits: CreditLimits) -> Option<IntentId> {
+        let queue = &mut self.waiting.as_mut()?[flow_index];
+        queue.is_ready = false;
+        queue.intent_ids.pop_front_if(|_| self.sent_costs[flow_index] < limits.get_flow_limit(flow_index))
     }
 
     fn get_queue(&self, charge: WriteCharge) -> Option<&WaitingQueue> {
@@ -315,8 +384,9 @@ impl Account {
             totals.flow_count += usize::from(*sent_cost == 0);
             totals.cost += cost;
         }
+        usage.flow_costs.add_submission(*sent_cost, cost);
+        usage.windows.get_window(accounted.charge.get_flow_index()).sent_cost += cost;
         *sent_cost += cost;
-        usage.largest_flow_cost = usage.largest_flow_cost.max(*sent_cost);
         accounted.has_credit = true;
     }
 
@@ -330,6 +400,7 @@ impl Account {
         }
         let (cost, sent_cost) = (charge.get_cost(), &mut self.sent_costs[charge.get_flow_index()]);
         *sent_cost -= cost;
+        usage.windows.get_window(charge.get_flow_index()).sent_cost -= cost;
         for totals in usage.iter_totals(charge) {
             totals.flow_count -= usize::from(*sent_cost == 0);
             totals.cost -= cost;
@@ -343,17 +414,22 @@ impl Account {
     }
 
     fn update_client(&mut self, connection_id: ConnectionId, limits: CreditLimits, effects: &mut Effects) {
-        let is_outdated = |(index, sent_cost): (usize, &usize)| {
-            let (known_limit, limit) = (self.limits.get_flow_limit(index), limits.get_flow_limit(index));
+        let sent_cost: usize = self.sent_costs.iter().sum();
+        let is_outdated = |(known_limit, limit): (usize, usize)| {
             // A client that is far from its limit needs no higher one.
-            (limit < known_limit || *sent_cost >= known_limit / 4) && limit.abs_diff(known_limit) > known_limit / 16
+            (limit < known_limit || sent_cost >= known_limit / 4) && limit.abs_diff(known_limit) > known_limit / 16
         };
-        if self.accepts_credit && limits != self.limits && self.sent_costs.iter().enumerate().any(is_outdated) {
+        if self.accepts_credit
+            && limits != self.limits
+            && [(self.limits.bulk, limits.bulk), (self.limits.urgent, limits.urgent)].into_iter().any(is_outdated)
+        {
             (self.limits, self.highest_limits) = (limits, self.highest_limits.join(limits));
             effects.respond(connection_id, limits.to_response());
         }
     }
 }
 
+#[cfg(test)]
+mod overload_tests;
 #[cfg(test)]
 mod tests;

@@ -61,17 +61,29 @@ impl Scenario {
 }
 
 #[test]
-fn write_waits_only_for_answers_to_its_own_connection_and_size_class() {
+fn write_within_the_windows_waits_only_for_answers_to_its_own_connection_and_size_class() {
     let mut scenario = Scenario::new(9000);
     assert_eq!(scenario.submit_writes(FLOODING, 2, LARGE_BYTES), 1);
     assert_eq!(scenario.submit_writes(FLOODING, 20, SMALL_BYTES), 10);
-    assert_eq!(scenario.submit_writes(OTHER, 1, LARGE_BYTES), 1);
+    assert_eq!(scenario.submit_writes(OTHER, 1, SMALL_BYTES), 1);
     let (released, outputs) = scenario.run_step();
     assert!(released.is_empty() && outputs.len() == 1 && outputs[0].contains("bulk: 9000"), "{outputs:?}");
     scenario.credits.release_usages(&scenario.usages[2..5]);
     assert_eq!(scenario.run_step(), (vec![12, 13, 14], vec![]));
     scenario.credits.release_usages(&scenario.usages[..1]);
     assert_eq!(scenario.run_step(), (vec![1], vec![]));
+}
+
+#[test]
+fn connections_take_turns_at_a_full_window() {
+    let mut scenario = Scenario::new(9000);
+    let credit_counts = [(FLOODING, 2), (OTHER, 1)].map(|(id, count)| scenario.submit_writes(id, count, LARGE_BYTES));
+    assert_eq!((credit_counts, scenario.run_step().0), ([1, 0], vec![]));
+    let released = [0, 2].map(|index| {
+        scenario.credits.release_usages(&scenario.usages[index..=index]);
+        scenario.run_step().0
+    });
+    assert_eq!(released, [[2], [1]]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
-//! The leader's credit limit: the cost that one connection may have unanswered in one flow.
+//! A credit limit: the cost that one connection may have unanswered in one flow. The leader derives one from its queues,
+//! and each node another from its own. The lower applies.
 //!
-//! Every connection of every node has the same limit, so under overload those that use the most wait and the others do
+//! Every connection has the same limit, so under overload those that use the most wait and the others do
 //! not. A flow's unanswered cost is its rate times its latency. So when the queueing delay has exceeded its target for a
 //! whole PUT, the limit becomes the largest flow's cost times the ratio of the target latency to the present one.
 //! Otherwise it grows, slowly at first. See `journal/credits.md`.
@@ -9,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{MAX_CREDIT_LIMIT, WRITE_OVERHEAD_COST};
+use slotdb_format::wire::MAX_CREDIT_LIMIT;
 use slotdb_log::MAX_LINK_DELAY;
 
 use crate::node::io::PeerLink;
@@ -19,20 +20,21 @@ use crate::wire::{CreditUsage, MIN_CLUSTER_COST};
 const GROWTH_STEP: f64 = 1.0 / 32.0;
 const MIN_DECREASE_RATIO: f64 = 0.5;
 
-/// What the leader has measured at one time.
+/// What a node has measured at one time.
 #[derive(Clone, Copy)]
-pub(super) struct LoadSample {
-    /// How long submissions wait for the sequencer.
-    pub sequencer_delay: Duration,
-    /// How long messages queue on the way to the followers and back.
+pub(crate) struct LoadSample {
+    /// How long submissions wait for a thread.
+    pub queue_delay: Duration,
+    /// How long messages queue on the way between the leader and a follower, and back.
     pub link_delay: Duration,
     pub put_latency: Duration,
     /// Checkpoints or costly submissions hold three quarters of the memory that they may.
     pub is_memory_low: bool,
 }
 
-pub(super) struct CreditControl {
-    limit: usize,
+pub(crate) struct CreditControl {
+    /// It can be far below the cost of one write.
+    limit: f64,
     /// The next change waits until the previous one can show in the samples.
     next_change_at: Instant,
     /// Since when every sample has exceeded the target.
@@ -46,11 +48,17 @@ pub(super) struct CreditControl {
 impl CreditControl {
     /// `limit` is the previous leader's, so a failover neither starts slowly nor ends the control of an overload.
     pub fn new(now: Instant, limit: usize) -> Self {
-        Self { limit, next_change_at: now, queueing_since: None, increase_count: 1, usages: BTreeMap::new() }
+        Self {
+            limit: limit as f64,
+            next_change_at: now,
+            queueing_since: None,
+            increase_count: 1,
+            usages: BTreeMap::new(),
+        }
     }
 
     pub fn get_limit(&self) -> usize {
-        self.limit
+        self.limit as usize
     }
 
     pub fn record_usage(&mut self, link: Option<PeerLink>, usage: CreditUsage) {
@@ -62,7 +70,7 @@ impl CreditControl {
     pub fn record_sample(&mut self, now: Instant, sample: LoadSample) {
         let (put_latency, target_delay) = (sample.put_latency, (sample.put_latency / 2).max(MAX_LINK_DELAY));
         // Up to `MAX_LINK_DELAY`, a link carries repeats of slots, which it must lose before it loses writes.
-        let delay = sample.sequencer_delay + sample.link_delay.saturating_sub(MAX_LINK_DELAY);
+        let delay = sample.queue_delay + sample.link_delay.saturating_sub(MAX_LINK_DELAY);
         let delay = if sample.is_memory_low { delay.max(target_delay * 2) } else { delay };
         self.queueing_since = (delay > target_delay).then(|| self.queueing_since.unwrap_or(now));
         if now < self.next_change_at || self.queueing_since.is_some_and(|since| now - since < put_latency) {
@@ -75,15 +83,17 @@ impl CreditControl {
                 let ratio = (put_latency + target_delay).div_duration_f64(put_latency + delay);
                 // The writes that are sent now show their delay only when they have committed.
                 (self.increase_count, self.next_change_at) = (0, now + (put_latency + delay) * 2);
-                self.limit.min(largest_flow_cost) as f64 * ratio.max(MIN_DECREASE_RATIO)
+                self.limit.min(largest_flow_cost as f64) * ratio.max(MIN_DECREASE_RATIO)
             }
             _ => {
+                // A link that serves its connections in turn shows a message only a small part of its queue.
+                let previous_count = if sample.link_delay > MAX_LINK_DELAY { 0 } else { self.increase_count };
                 (self.increase_count, self.next_change_at) =
-                    (self.increase_count.saturating_add(1), now + put_latency + target_delay);
-                self.limit as f64 * (1.0 + GROWTH_STEP * f64::from(self.increase_count)).min(2.0)
+                    (previous_count.saturating_add(1), now + put_latency + target_delay);
+                self.limit * (1.0 + GROWTH_STEP * f64::from(self.increase_count)).min(2.0)
             }
         };
-        let limit = (limit as usize).clamp(WRITE_OVERHEAD_COST, MAX_CREDIT_LIMIT);
+        let limit = limit.clamp(1.0, MAX_CREDIT_LIMIT as f64);
         if std::mem::replace(&mut self.limit, limit) != limit {
             tracing::debug!(limit, ?put_latency, ?delay, "the credit limit has changed");
         }
@@ -117,15 +127,15 @@ mod tests {
             queued_cost -= sequenced_cost;
             committing.push_back(sequenced_cost);
             if sequenced_cost > 0 {
-                let sequencer_delay = Duration::from_millis((queued_cost / CAPACITY_COST) as u64);
+                let queue_delay = Duration::from_millis((queued_cost / CAPACITY_COST) as u64);
                 let put_latency = Duration::from_millis(PUT_LATENCY_MS as u64);
                 let largest_flow_cost = unanswered_cost + sent_cost;
                 control.record_usage(None, CreditUsage { pending_cost: largest_flow_cost * 100, largest_flow_cost });
                 control.record_sample(
                     Instant(time_ms * 1000),
-                    LoadSample { sequencer_delay, link_delay: Duration::ZERO, put_latency, is_memory_low: false },
+                    LoadSample { queue_delay, link_delay: Duration::ZERO, put_latency, is_memory_low: false },
                 );
-                longest_delay = if time_ms < 10_000 { Duration::ZERO } else { longest_delay.max(sequencer_delay) };
+                longest_delay = if time_ms < 10_000 { Duration::ZERO } else { longest_delay.max(queue_delay) };
             }
         }
         (answered_cost as f64 / (CAPACITY_COST * 20_000) as f64, longest_delay, most_held_cost)
@@ -149,7 +159,7 @@ mod tests {
     #[test]
     fn delay_lowers_the_limit_only_above_the_least_load() {
         let sample = LoadSample {
-            sequencer_delay: Duration::ZERO,
+            queue_delay: Duration::ZERO,
             link_delay: Duration::ZERO,
             put_latency: Duration::ZERO,
             is_memory_low: true,

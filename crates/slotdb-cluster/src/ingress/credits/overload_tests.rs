@@ -1,0 +1,123 @@
+//! Thousands of clients that obey their limits, one node's credit, and a bottleneck behind it.
+
+use slotdb_format::ids::{Sequence, WriterId};
+use slotdb_format::model::{Insert, Intent, Operation, Submission};
+use slotdb_format::wire::{ClientResponse, INITIAL_CREDIT_LIMIT};
+
+use super::*;
+use crate::node::io::Output;
+
+const CLIENT_COUNT: usize = 4000;
+const ORDER_BYTES: usize = 2400;
+/// Orders in each millisecond.
+const CAPACITY: usize = 10;
+const COMMIT_LATENCY_MS: usize = 60;
+/// A client refuses a further order.
+const MAX_CLIENT_BACKLOG: usize = 2;
+
+#[derive(Clone)]
+struct Client {
+    limit: usize,
+    backlog_count: usize,
+    in_flight_count: usize,
+}
+
+struct Model {
+    credits: Credits,
+    clients: Vec<Client>,
+    /// By sequence number.
+    usages: Vec<AccountedUsage>,
+    bottleneck: VecDeque<AccountedUsage>,
+    committing: VecDeque<Vec<AccountedUsage>>,
+    offered_count: usize,
+    now: Instant,
+}
+
+impl Model {
+    fn new() -> Self {
+        let mut credits = Credits::new(&NodeTuning::default());
+        credits.set_leader_limit(None, 3);
+        Self {
+            credits,
+            clients: vec![Client { limit: INITIAL_CREDIT_LIMIT, backlog_count: 0, in_flight_count: 0 }; CLIENT_COUNT],
+            usages: Vec::new(),
+            bottleneck: VecDeque::new(),
+            committing: vec![Vec::new(); COMMIT_LATENCY_MS].into(),
+            offered_count: 0,
+            now: Instant(0),
+        }
+    }
+
+    /// Offers `order_count` orders in each millisecond. Returns how many were answered, and the bottleneck's longest queue.
+    fn run_load(&mut self, order_count: usize, duration_ms: usize) -> (usize, usize) {
+        let steps = (0..duration_ms).map(|_| (self.run_step(order_count), self.bottleneck.len()));
+        steps.fold((0, 0), |(sum, longest), (answered_count, length)| (sum + answered_count, longest.max(length)))
+    }
+
+    fn run_step(&mut self, order_count: usize) -> usize {
+        self.now = self.now + Duration::from_millis(1);
+        let answered = self.committing.pop_front().unwrap();
+        self.credits.release_usages(&answered);
+        for accounted in &answered {
+            self.clients[accounted.connection_id.0 as usize].in_flight_count -= 1;
+            self.send_backlog(accounted.connection_id.0 as usize);
+        }
+        for _ in 0..order_count {
+            self.offered_count += 1;
+            let client = &mut self.clients[self.offered_count % CLIENT_COUNT];
+            client.backlog_count = (client.backlog_count + 1).min(MAX_CLIENT_BACKLOG);
+            self.send_backlog(self.offered_count % CLIENT_COUNT);
+        }
+        let link_delay = Duration::from_millis((self.bottleneck.len() / CAPACITY) as u64);
+        self.credits.record_own_delays(self.now, Duration::ZERO, link_delay, false);
+        self.credits.poll_report(self.now);
+        let mut effects = Effects::default();
+        while let Some(intent_id) = self.credits.poll_released(&mut effects) {
+            let accounted = &mut self.usages[intent_id.sequence.0 as usize];
+            self.credits.force_credit(accounted);
+            self.bottleneck.push_back(*accounted);
+        }
+        for output in effects.outputs {
+            let Output::Respond { connection_id, response } = output else { panic!("expected a response") };
+            self.clients[connection_id.0 as usize].limit = match response {
+                ClientResponse::CreditLimit(limit) => limit as usize,
+                ClientResponse::CreditLimits(limits) => limits.bulk,
+                response => panic!("expected a credit limit, got {response:?}"),
+            };
+        }
+        self.committing.push_back(self.bottleneck.drain(..self.bottleneck.len().min(CAPACITY)).collect());
+        answered.len()
+    }
+
+    fn send_backlog(&mut self, client_index: usize) {
+        let (client, charge) = (&mut self.clients[client_index], WriteCharge::new(ORDER_BYTES, false));
+        while client.backlog_count > 0 && client.in_flight_count * charge.get_cost() < client.limit {
+            (client.backlog_count, client.in_flight_count) = (client.backlog_count - 1, client.in_flight_count + 1);
+            let id = IntentId { writer_id: WriterId(1), sequence: Sequence(self.usages.len() as u64) };
+            let operation = Operation::Insert(Insert::new("orders", 1, Vec::new()));
+            let intent = Intent { id, settled_below: Sequence(0), operation };
+            let submission = EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent });
+            let connection_id = ConnectionId(client_index as u64);
+            let (account, usage) = self.credits.open_account(connection_id);
+            account.accepts_credit = true;
+            let accounted = account.add_submission(connection_id, &submission, charge, usage);
+            self.usages.push(accounted);
+            self.bottleneck.extend(accounted.has_credit().then_some(accounted));
+        }
+    }
+}
+
+#[test]
+fn overload_from_thousands_of_connections_keeps_the_bottleneck_busy_and_short_and_leaves_no_backlog() {
+    for factor in [2, 4] {
+        let mut model = Model::new();
+        assert_eq!(model.run_load(CAPACITY * 7 / 10, 1000).1, 0);
+        model.run_load(CAPACITY * factor, 1000);
+        let (answered_count, longest_queue) = model.run_load(CAPACITY * factor, 5000);
+        assert!(answered_count >= CAPACITY * 5000 * 9 / 10, "{answered_count} answers at factor {factor}");
+        assert!(longest_queue <= CAPACITY * COMMIT_LATENCY_MS * 3 / 2, "a queue of {longest_queue} at factor {factor}");
+        model.run_load(CAPACITY * 7 / 10, 5000);
+        let unanswered = model.clients.iter().map(|client| client.backlog_count + client.in_flight_count);
+        assert_eq!(unanswered.sum::<usize>(), CAPACITY * 7 / 10 * COMMIT_LATENCY_MS, "at factor {factor}");
+    }
+}
