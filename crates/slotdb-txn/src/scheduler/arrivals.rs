@@ -69,7 +69,7 @@ impl Arrivals {
 
     pub fn push(&mut self, arrival: Arrival) {
         let has_backlog =
-            self.bulk_arrival_count > 0 || self.unprepared_bytes >= self.limits.min_prepared_bytes.min(JOB_BYTES);
+            self.bulk_arrival_count > 0 || self.unprepared_bytes > self.limits.min_prepared_bytes.min(JOB_BYTES);
         self.unprepared_bytes += arrival.count_bytes();
         match arrival {
             Arrival::Forwarded { submissions, inbox_name: None, received_at } if has_backlog => {
