@@ -36,6 +36,10 @@ impl RateLimiter {
         let group_end = self.group_end.unwrap_or(now + group_duration);
         self.next_send_at = self.next_send_at.max(now) + interval;
         self.group_end = (has_backlog && self.next_send_at + interval <= group_end).then_some(group_end);
+        // Requests that arrive one at a time, below the rate, must form groups too.
+        if !has_backlog {
+            self.next_send_at = self.next_send_at.max(group_end);
+        }
     }
 
     /// Applies a new interval to the rest of the current delay.

@@ -71,7 +71,7 @@ impl Metrics {
 
     pub fn encode_text(&self, status: &NodeStatus, node: &NodeHandle) -> prometheus::Result<String> {
         let mut families = convert_status(status)?.gather();
-        families.extend(convert_flow_status(node.get_flow_status(), node.get_rate_limit())?.gather());
+        families.extend(convert_flow_status(node.get_flow_status())?.gather());
         families.extend(convert_zonal_status(&node.get_zonal_status())?.gather());
         families.extend(convert_mirror_status(node.get_mirror_status())?.gather());
         families.extend(node.gather_statistics()?);
@@ -131,12 +131,10 @@ fn convert_status(status: &NodeStatus) -> prometheus::Result<Registry> {
     Ok(registry)
 }
 
-fn convert_flow_status(status: FlowStatus, rate_limit: Option<f64>) -> prometheus::Result<Registry> {
+fn convert_flow_status(status: FlowStatus) -> prometheus::Result<Registry> {
     let registry = Registry::new_custom(Some("slotdb".to_owned()), None)?;
     let credit_limit = Gauge::new("credit_limit_bytes", "What a connection may have unanswered in one size class")?;
     register_metric(&registry, credit_limit)?.set(status.credit_limit as f64);
-    let gauge = Gauge::new("rate_limit_cores", "What a connection's reads or bulk writes may use; 0 is no limit")?;
-    register_metric(&registry, gauge)?.set(rate_limit.unwrap_or(0.0));
     let options = Opts::new("unanswered_writes_total", "Writes that the node refused or stopped working on");
     let counters = register_metric(&registry, IntCounterVec::new(options, &["cause"])?)?;
     for (cause, count) in [

@@ -20,6 +20,10 @@ impl BufferBudget {
         Arc::new(Self { used_bytes: AtomicUsize::new(0), limit_bytes })
     }
 
+    pub fn is_half_full(&self) -> bool {
+        self.used_bytes.load(Relaxed) > self.limit_bytes / 2
+    }
+
     /// Whether less than a quarter is free.
     pub fn is_nearly_full(&self) -> bool {
         self.used_bytes.load(Relaxed) > self.limit_bytes / 4 * 3

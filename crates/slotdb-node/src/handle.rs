@@ -135,9 +135,6 @@ async fn open_node(
     cancel_on_error.disarm();
 
     let runtimes = &context.runtimes;
-    if context.options.limits_rates {
-        crate::rate_limits::start_probes(&context);
-    }
     context.spawn_client_task(connections::accept_connections(context.clone(), listener));
     context.spawn_task(&runtimes.commit, keep_connections_warm(context.clone()));
     context.spawn_task(&runtimes.commit, keep_zonal_buckets_warm(context.clone()));
@@ -250,12 +247,6 @@ impl NodeHandle {
 
     pub fn get_security(&self) -> Option<&Security> {
         self.owner.0.options.security.as_ref()
-    }
-
-    /// The cores that one connection may use for its reads, and for its bulk writes.
-    /// `None` unless the node is overloaded.
-    pub fn get_rate_limit(&self) -> Option<f64> {
-        self.owner.0.clients.rate_control.get_share()
     }
 
     /// The latency of the acknowledged writes of all clients of this node.

@@ -24,7 +24,6 @@ mod mirror;
 mod mirror_client;
 mod options;
 mod peer_requests;
-mod rate_limits;
 mod reactor;
 mod read_executor;
 mod reads;

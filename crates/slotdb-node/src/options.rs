@@ -38,10 +38,6 @@ pub struct NodeOptions {
     pub runtimes: Option<Runtimes>,
     /// Further client connections are refused. So are those past the process's [`crate::DescriptorBudget`].
     pub max_connections: usize,
-    /// While the node is short of CPU, reads and bulk writes wait in their clients, which keeps holds fast beside scrapers.
-    /// It is off by default, because a machine whose hypervisor withholds CPU time then fails reads at a load that it
-    /// could serve. Turn it on for dedicated cores; see `journal/rate-limits.md`.
-    pub limits_rates: bool,
     /// The most connections to the store that are kept open, so that the parallel requests of a takeover need no
     /// handshakes. Their number follows the leader's window and its slots in flight. It is 0 by default because it costs that many sockets and periodic HEAD requests
     /// in every process that embeds a node. Set it on dedicated nodes, as `slotdb serve` does. See
@@ -103,7 +99,6 @@ impl NodeOptions {
             security: None,
             runtimes: None,
             max_connections: 16_384,
-            limits_rates: false,
             warm_connection_count: 0,
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! The node's thread publishes its state as a [`slotdb_cluster::ReadView`]. A `local` read that the view can answer
 //! never reaches that thread: its connection's task polls it once, which finishes a small read of
-//! cached rows. Every other read, and one that needs more time or I/O, continues on the read runtime.
+//! cached rows, unless it must wait for a turn of its connection. Every other read, and one that needs more time or I/O, continues on the read runtime.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -21,7 +21,6 @@ use tokio::task::coop::unconstrained;
 use crate::clients::SharedOutput;
 use crate::context::Context;
 use crate::inputs::Event;
-use crate::read_executor::MAX_INLINE_DURATION;
 use crate::read_executor::{Permits, ReadQueue, ReadQueues};
 
 /// A snapshot keeps memory layers alive, so a read that waits longer for permits takes a new one afterwards.
@@ -34,18 +33,20 @@ const MAX_FAN_OUT_DURATION: Duration = Duration::from_micros(500);
 /// A response, and the connection's permit if the read was executed.
 type Completion = Option<(EncodedResponse, Option<OwnedSemaphorePermit>)>;
 
-/// Called by a connection's task, which flushes `output` afterwards. `first_started_at` is when it
-/// started the first read since its last flush.
-pub fn start_inline_read(context: &Arc<Context>, output: &SharedOutput, job: ReadJob, first_started_at: Instant) {
-    let shard_index = context.clients.get_shard_index(job.get_connection_id());
-    let (budget, started_at) = (&context.reads.inline_budgets[shard_index], Instant::now());
-    let is_light = || output.lock().get_read_queue().account.is_light(started_at);
-    let is_inline = started_at - first_started_at < MAX_INLINE_DURATION && budget.is_available(started_at, is_light);
-    if let Some((response, permit)) = poll_or_spawn(context, output, job, !is_inline) {
+/// What the first poll of a read may do.
+#[derive(Clone, Copy, PartialEq)]
+pub enum FirstPoll {
+    Now,
+    /// As `Now`, for a caller that holds a turn.
+    InTurn,
+    /// It only takes the read's permits.
+    Deferred,
+}
+
+/// The caller flushes `output` afterwards.
+pub fn start_view_read(context: &Arc<Context>, output: &SharedOutput, job: ReadJob, first_poll: FirstPoll) {
+    if let Some((response, permit)) = poll_or_spawn(context, output, job, first_poll) {
         output.lock().queue_read_response(&response, permit);
-    }
-    if is_inline {
-        budget.charge_interval(started_at, Instant::now());
     }
 }
 
@@ -59,8 +60,9 @@ pub fn start_reads(context: &Arc<Context>, jobs: Vec<ReadJob>) {
             let is_last_of_connection =
                 jobs.peek().is_none_or(|next| next.get_connection_id() != job.get_connection_id());
             let Some(output) = context.clients.find_output(job.get_connection_id()) else { continue };
-            let is_deferred = started_at.elapsed() >= MAX_FAN_OUT_DURATION;
-            let completion = poll_or_spawn(&context, &output, job, is_deferred);
+            let first_poll =
+                if started_at.elapsed() < MAX_FAN_OUT_DURATION { FirstPoll::Now } else { FirstPoll::Deferred };
+            let completion = poll_or_spawn(&context, &output, job, first_poll);
             let mut output = output.lock();
             completion.into_iter().for_each(|(response, permit)| output.queue_read_response(&response, permit));
             if is_last_of_connection && output.is_dirty() {
@@ -82,6 +84,7 @@ pub async fn run_history_read(
 ) {
     let Some(output) = context.clients.find_output(connection_id) else { return };
     let queue = output.lock().get_read_queue();
+    let timeout = output.lock().get_remaining_timeout(request_id, timeout);
     let read = async {
         preparation.await;
         let permit = queue.acquire_costly_bytes(HISTORY_READ_BYTES).await?;
@@ -93,9 +96,15 @@ pub async fn run_history_read(
 
 /// The first poll takes the read's permits or its position in the queue, so the runtime's own
 /// unbounded queue holds only admitted reads.
-fn poll_or_spawn(context: &Arc<Context>, output: &SharedOutput, job: ReadJob, is_deferred: bool) -> Completion {
-    let (request_id, timeout, queue) = (job.get_request_id(), job.get_timeout(), output.lock().get_read_queue());
-    let mut read = Box::pin(refuse_after_panic(request_id, execute_job(context.clone(), queue, job, is_deferred)));
+fn poll_or_spawn(context: &Arc<Context>, output: &SharedOutput, job: ReadJob, first_poll: FirstPoll) -> Completion {
+    let (request_id, locked_output) = (job.get_request_id(), output.lock());
+    let (timeout, queue) =
+        (locked_output.get_remaining_timeout(request_id, job.get_timeout()), locked_output.get_read_queue());
+    drop(locked_output);
+    if timeout.is_zero() {
+        return refuse_read(context, request_id);
+    }
+    let mut read = Box::pin(refuse_after_panic(request_id, execute_job(context.clone(), queue, job, first_poll)));
     unconstrained(&mut read).now_or_never().unwrap_or_else(|| {
         let (task_context, output) = (context.clone(), output.clone());
         context
@@ -138,11 +147,17 @@ async fn finish_read(
     }
 }
 
-/// With `is_deferred`, the first poll does not execute the read.
-async fn execute_job(context: Arc<Context>, queue: Arc<ReadQueue>, mut job: ReadJob, is_deferred: bool) -> Completion {
+async fn execute_job(
+    context: Arc<Context>,
+    queue: Arc<ReadQueue>,
+    mut job: ReadJob,
+    first_poll: FirstPoll,
+) -> Completion {
     let (queues, request_id) = (ReadQueues { connection: &queue, node: &context.reads.queue }, job.get_request_id());
     let granted_permits = job.take_permits().and_then(|permits| permits.downcast().ok()).map(|permits| *permits);
-    let mut permits = match granted_permits.or_else(|| queues.try_admit_read()) {
+    let free_permits = granted_permits.or_else(|| queues.try_admit_read());
+    let has_turn = first_poll == FirstPoll::InTurn && free_permits.is_some();
+    let mut permits = match free_permits {
         Some(permits) => permits,
         None => {
             // The boxes keep the queue entry and the timer out of the future of every read.
@@ -154,7 +169,7 @@ async fn execute_job(context: Arc<Context>, queue: Arc<ReadQueue>, mut job: Read
             }
         }
     };
-    if is_deferred {
+    if first_poll == FirstPoll::Deferred {
         yield_once().await;
     }
     let (is_light, mut denied_bytes) = (permits.is_light(), None);
@@ -162,7 +177,7 @@ async fn execute_job(context: Arc<Context>, queue: Arc<ReadQueue>, mut job: Read
         denied_bytes = (!queues.try_reserve_bytes(&mut permits, total_bytes)).then_some(total_bytes);
         denied_bytes.is_none()
     };
-    match (queues.run_in_turns(is_light, job.execute_bounded(&mut reserve_bytes)).await, denied_bytes) {
+    match (queues.run_in_turns(is_light, has_turn, job.execute_bounded(&mut reserve_bytes)).await, denied_bytes) {
         (ReadOutcome::Respond { response, .. }, _) => Some((response, Some(permits.connection))),
         (ReadOutcome::Retry(retry), Some(needed_bytes)) => {
             drop(permits);

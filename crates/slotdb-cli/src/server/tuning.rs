@@ -33,9 +33,9 @@ pub struct TuningArgs {
     /// Further client connections are closed.
     #[arg(long, env = "SLOTDB_MAX_CONNECTIONS", value_name = "COUNT")]
     max_connections: Option<usize>,
-    /// While the node is short of CPU, make reads and orders wait in their clients. It is for dedicated cores.
-    #[arg(long)]
-    rate_limits: bool,
+    /// Has no effect; release 0.5.0 needed it to limit reads.
+    #[arg(long = "rate-limits", hide = true)]
+    _rate_limits: bool,
     /// Size at which the layer of recent writes in memory is sealed for a checkpoint.
     #[arg(long, value_name = "BYTES")]
     layer_bytes: Option<usize>,
@@ -43,7 +43,6 @@ pub struct TuningArgs {
 
 impl TuningArgs {
     pub fn apply_to(&self, options: &mut NodeOptions) {
-        options.limits_rates |= self.rate_limits;
         let NodeOptions { tuning, storage, max_connections, .. } = options;
         self.slot_interval.apply_to(&mut tuning.slot_policy);
         override_setting(&mut tuning.layer_bytes, self.layer_bytes);

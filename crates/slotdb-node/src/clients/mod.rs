@@ -20,7 +20,6 @@ pub use self::latency::LATENCY_BUCKETS_SECONDS;
 use self::latency::create_write_histogram;
 pub use self::output::{ClientOutput, ReadAdmission, ReadKind};
 use crate::budget::BufferBudget;
-use crate::rate_limits::RateControl;
 use crate::statistics::ResponseMeter;
 
 const BUFFER_BUDGET_BYTES: usize = 512 << 20;
@@ -37,9 +36,6 @@ pub struct ClientRegistry {
     /// One for each of `runtimes`, with the connections that it serves.
     shards: Box<[Mutex<HashMap<ConnectionId, SharedOutput>>]>,
     pub runtimes: Vec<Handle>,
-    /// One permit for each of `runtimes`, which its frequent readers take in turns.
-    pub read_turns: Box<[Arc<Semaphore>]>,
-    pub rate_control: Arc<RateControl>,
     /// For each of `runtimes`, the permits of the new connections that start between two polls of its sockets.
     pub start_permits: Box<[Semaphore]>,
     client_count: AtomicU64,
@@ -58,10 +54,8 @@ impl ClientRegistry {
     pub fn new(runtimes: Vec<Handle>) -> Self {
         Self {
             shards: runtimes.iter().map(|_| Mutex::default()).collect(),
-            read_turns: runtimes.iter().map(|_| Arc::new(Semaphore::new(1))).collect(),
             start_permits: runtimes.iter().map(|_| Semaphore::new(MAX_CONNECTION_STARTS_PER_POLL)).collect(),
             runtimes,
-            rate_control: Arc::default(),
             client_count: AtomicU64::new(0),
             buffer_budget: BufferBudget::new(BUFFER_BUDGET_BYTES),
             refusal_count: Arc::default(),

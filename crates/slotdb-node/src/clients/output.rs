@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{self, Poll, Waker};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use slotdb_cluster::PageKind;
 use slotdb_format::codec::get_encoded_size;
@@ -15,13 +15,12 @@ use slotdb_format::ids::RequestId;
 use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::model::InvalidInput;
 use slotdb_format::wire::v3::NodeAdapter;
-use slotdb_format::wire::{ClientResponse, EncodedResponse, Refusal, RequestError, compress_response};
+use slotdb_format::wire::{ClientResponse, EncodedResponse, RateLimits, Refusal, RequestError, compress_response};
 use slotdb_net::FrameWriter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{ClientRegistry, FilterResult, ResponseFilter};
 use crate::budget::{Reservation, get_metered_bytes};
-use crate::rate_limits::ConnectionRates;
 use crate::read_executor::ReadQueue;
 use crate::statistics::ResponseMeter;
 
@@ -47,7 +46,8 @@ const WATCH_FRAME_COPIES: usize = 4;
 pub struct ClientOutput {
     pub adapter: Option<Arc<NodeAdapter>>,
     pub compresses_results: bool,
-    pub rates: ConnectionRates,
+    /// The last that the client was sent.
+    read_interval: Duration,
     writer: FrameWriter,
     waker: Waker,
     meter: ResponseMeter,
@@ -60,8 +60,8 @@ pub struct ClientOutput {
     buffer_reservation: Reservation,
     read_reservation: Reservation,
     watch_reservation: Reservation,
-    /// The reserved bytes of each unanswered read or status request.
-    read_sizes: HashMap<RequestId, (ReadKind, usize)>,
+    /// The reserved bytes of each unanswered read or status request, and when its caller stops waiting.
+    read_sizes: HashMap<RequestId, (ReadKind, usize, Option<Instant>)>,
     read_queue: Arc<ReadQueue>,
     verdict_permits: Arc<Semaphore>,
     backlogged_permits: Vec<OwnedSemaphorePermit>,
@@ -92,7 +92,7 @@ impl ClientOutput {
         Self {
             adapter: None,
             compresses_results: false,
-            rates: ConnectionRates::new(registry.rate_control.clone()),
+            read_interval: Duration::ZERO,
             writer,
             waker,
             meter,
@@ -139,12 +139,10 @@ impl ClientOutput {
         kind: ReadKind,
         frame_bytes: usize,
         has_room: bool,
+        deadline: Option<Instant>,
     ) -> ReadAdmission {
         if self.read_sizes.contains_key(&request_id) {
             return ReadAdmission::Duplicate;
-        }
-        if kind == ReadKind::Other {
-            self.rates.record_read(Instant::now(), self.read_queue.account.take_cpu_time());
         }
         let (size_bytes, limit_bytes) = match kind {
             ReadKind::Other => (frame_bytes + READ_OVERHEAD_BYTES, CONNECTION_READ_BYTES),
@@ -157,11 +155,31 @@ impl ClientOutput {
         if (kind == ReadKind::Other && !has_room) || total_bytes > limit_bytes || !reservation.resize(total_bytes) {
             return ReadAdmission::Refused;
         }
-        self.read_sizes.insert(request_id, (kind, size_bytes));
+        self.read_sizes.insert(request_id, (kind, size_bytes, deadline));
         if kind == ReadKind::Watch {
             self.meter.count_watch(1);
         }
         ReadAdmission::Admitted
+    }
+
+    /// What is left until the deadline that the read was admitted with, or else `timeout`.
+    pub fn get_remaining_timeout(&self, request_id: RequestId, timeout: Duration) -> Duration {
+        let deadline = self.read_sizes.get(&request_id).and_then(|(.., deadline)| *deadline);
+        deadline.map_or(timeout, |deadline| deadline.saturating_duration_since(Instant::now()))
+    }
+
+    pub fn get_read_interval(&self) -> Duration {
+        self.read_interval
+    }
+
+    /// Tells the client how often to send reads. One of the previous protocol version knows no rate limits.
+    pub fn set_read_interval(&mut self, read_interval: Duration) {
+        if std::mem::replace(&mut self.read_interval, read_interval) != read_interval && self.adapter.is_none() {
+            self.queue_unfiltered_response(&ClientResponse::RateLimits(RateLimits {
+                read_interval,
+                ..RateLimits::default()
+            }));
+        }
     }
 
     /// A read must hold one of its permits while it executes. It is closed with the connection.
@@ -270,7 +288,7 @@ impl ClientOutput {
     }
 
     fn release_read(&mut self, request_id: RequestId) {
-        if let Some((kind, size_bytes)) = self.read_sizes.remove(&request_id) {
+        if let Some((kind, size_bytes, _)) = self.read_sizes.remove(&request_id) {
             let reservation = self.get_reservation(kind);
             reservation.resize(reservation.get_size_bytes() - size_bytes);
             if kind == ReadKind::Watch {
@@ -304,13 +322,6 @@ impl ClientOutput {
 
     /// Writes what the socket accepts now. The connection's task is woken when it accepts more.
     pub fn flush(&mut self) {
-        // They need no packet of their own. A client of the previous protocol version knows none.
-        if self.is_dirty
-            && self.adapter.is_none()
-            && let Some(limits) = self.rates.poll_limits()
-        {
-            self.queue_unfiltered_response(&ClientResponse::RateLimits(limits));
-        }
         self.is_dirty = false;
         if self.is_failed {
             return;

@@ -1,41 +1,41 @@
 //! The task of one client connection: decoding, permissions and validation.
 //!
 //! Whatever can be answered without state is answered here. A connection whose requests wait for the node's thread
-//! is not read, and one that keeps sending yields to the others.
+//! is not read, and one that keeps sending yields to the others. Its writes and pings pass its reads that wait for a turn.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{self, Poll, ready};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use slotdb_cluster::{ClientClock, Input, ReadJob, ReceivedSubmission};
-use slotdb_format::ids::ConnectionId;
+use slotdb_cluster::{ClientClock, Input, ReceivedSubmission};
+use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::model::{InvalidInput, Query, ReadRequest, Recency};
 use slotdb_format::wire::v3::NodeAdapter;
 use slotdb_format::wire::{
-    ClientRequest, ClientResponse, Refusal, RequestError, RequestFrame, decode_request_frame, get_write_cost,
-    validate_application_name,
+    ClientRequest, ClientResponse, Refusal, RequestError, RequestFrame, decode_request_frame, validate_application_name,
 };
 use slotdb_net::{Connection, FrameReader, NetError};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::STALL_TIMEOUT;
 use super::named_filter::NamedFilter;
 use super::rare_events::RareEvents;
+use super::read_dispatcher::{ReadDispatcher, ReceivedRead};
 use super::read_turns::ReadTurns;
 use super::submissions::{CheckedSubmissions, SubmissionChecker};
 use crate::Access;
 use crate::budget::{Reservation, get_metered_bytes};
 use crate::clients::{ReadAdmission, ReadKind, SharedOutput};
 use crate::context::Context;
+use crate::cpu_clock::read_thread_cpu_time;
 use crate::inputs::{Event, InputQuota, SizedEvent};
-use crate::reads::start_inline_read;
+use crate::read_executor::{InlineBudget, MAX_INLINE_DURATION};
+use crate::reads::FirstPoll;
 use crate::security::Grant;
 use crate::statistics::{ClientLabel, RequestMeter};
 
@@ -77,7 +77,7 @@ pub async fn serve_client(
     connection: Connection,
     grant: Grant,
     label: Arc<ClientLabel>,
-    read_turns: Option<Arc<Semaphore>>,
+    has_socket: bool,
 ) {
     let Grant { access, owner, granted_at, issue_time, revocation, .. } = grant;
     let (meter, response_meter) = context.statistics.create_meters(label);
@@ -90,7 +90,16 @@ pub async fn serve_client(
     let mut interruption = RareEvents::new(wait_for_interruption(tokens.clone()), waker.clone());
     let task_waker = waker.clone();
     // Without TLS the node listens only on loopback, where a byte costs less than its compression.
-    let is_remote = read_turns.is_some() && context.options.security.is_some();
+    let is_remote = has_socket && context.options.security.is_some();
+    let quota = InputQuota::new(waker.clone(), context.clients.buffer_budget.clone());
+    let output = context.clients.add_client(connection_id, connection.writer, waker, response_meter, output_filter);
+    let dispatcher = Arc::new(ReadDispatcher {
+        context: context.clone(),
+        connection_id,
+        output: output.clone(),
+        filter: filter.clone(),
+        quota: quota.clone(),
+    });
     let mut client_connection = ClientConnection {
         context,
         connection_id,
@@ -109,15 +118,17 @@ pub async fn serve_client(
         accepts_credit: false,
         is_subscribed: false,
         next_pong_at: None,
-        quota: InputQuota::new(waker.clone(), context.clients.buffer_budget.clone()),
+        quota,
         reader: connection.reader,
-        output: context.clients.add_client(connection_id, connection.writer, waker, response_meter, output_filter),
+        output,
         adapter: adapter.clone(),
         input_reservation: Reservation::new(context.clients.buffer_budget.clone()),
         events: Vec::new(),
         first_read_at: None,
-        read_turns: ReadTurns::new(read_turns),
-        has_unhandled_input: true,
+        inline_cpu_time: None,
+        inline_budget: &context.reads.inline_budgets[context.clients.get_shard_index(connection_id)],
+        read_turns: has_socket.then(|| ReadTurns::new(dispatcher.clone())),
+        dispatcher,
         input_bytes_at_check: None,
         sent_bytes_when_blocked: None,
     };
@@ -168,11 +179,15 @@ struct ClientConnection<'a> {
     input_reservation: Reservation,
     /// The current run of frames, on its way to the node's thread.
     events: Vec<SizedEvent>,
-    /// When the first read of the current run of frames was started here.
+    /// When the first read of the current run of frames was decoded.
     first_read_at: Option<std::time::Instant>,
-    read_turns: ReadTurns,
-    /// `reader` may have a complete frame.
-    has_unhandled_input: bool,
+    /// The thread's, when it started the first of those itself. Their cost includes sending the results, which takes longer
+    /// than finding a small one, and excludes the time for which the thread is preempted.
+    inline_cpu_time: Option<Duration>,
+    inline_budget: &'a InlineBudget,
+    /// `None` for an in-process connection, which serves many callers and so may use all read threads.
+    read_turns: Option<ReadTurns>,
+    dispatcher: Arc<ReadDispatcher>,
     /// The size of the incomplete frame at the last check of the progress, if none has completed since.
     input_bytes_at_check: Option<usize>,
     /// The output's progress at that check, if it had unsent bytes.
@@ -182,14 +197,14 @@ struct ClientConnection<'a> {
 impl ClientConnection<'_> {
     fn poll_connection(&mut self, task: &mut task::Context<'_>) -> Poll<Result<std::convert::Infallible, CloseReason>> {
         let mut handled_bytes = 0;
-        self.read_turns.end_turn();
         loop {
-            let is_admitted = !self.has_unhandled_input || self.read_turns.poll_admission(task);
-            if is_admitted {
-                handled_bytes += self.handle_frames(task)?;
-            }
+            handled_bytes += self.handle_frames(task)?;
             let mut output = self.output.lock();
             output.flush();
+            if let Some((started_at, cpu_time)) = self.first_read_at.zip(self.inline_cpu_time.take()) {
+                self.inline_budget
+                    .charge_interval(started_at, started_at + read_thread_cpu_time().saturating_sub(cpu_time));
+            }
             if output.is_failed() {
                 return Poll::Ready(Err(CloseReason::OutputFailed));
             }
@@ -199,11 +214,15 @@ impl ClientConnection<'_> {
             if !self.input_reservation.resize(get_metered_bytes(input_bytes)) {
                 return Poll::Ready(Err(CloseReason::Overloaded));
             }
-            if is_admitted && (self.read_turns.has_turn() || self.has_unhandled_input || handled_bytes >= YIELD_BYTES) {
+            if handled_bytes >= YIELD_BYTES {
                 // Unlike a plain wake-up, this also lets the runtime poll the other sockets first.
                 ready!(pin!(tokio::task::yield_now()).poll(task));
             }
-            if !is_admitted || is_backlogged || self.quota.is_exhausted() || self.checker.is_full() {
+            if self.read_turns.as_ref().is_some_and(|turns| turns.poll_full(task)) {
+                self.input_bytes_at_check = None;
+                return Poll::Pending;
+            }
+            if is_backlogged || self.quota.is_exhausted() || self.checker.is_full() {
                 return Poll::Pending;
             }
             // An incomplete TLS record buffers no bytes, and the subscription may be inside it.
@@ -212,7 +231,6 @@ impl ClientConnection<'_> {
             self.next_pong_at =
                 is_uploading.then(|| self.next_pong_at.unwrap_or_else(|| Instant::now() + UPLOAD_PONG_INTERVAL));
             ready!(self.reader.poll_fill_buffer(task))?;
-            self.has_unhandled_input = true;
             self.report_upload();
         }
     }
@@ -241,13 +259,11 @@ impl ClientConnection<'_> {
         Ok(())
     }
 
-    /// Handles every finished check, and the complete frames up to the reads of one turn. Then takes the input queue's
-    /// lock once. Returns the frames' size.
+    /// Handles every finished check, and the complete frames. Then takes the input queue's lock once. Returns the frames' size.
     fn handle_frames(&mut self, task: &mut task::Context<'_>) -> Result<usize, CloseReason> {
         self.first_read_at = None;
         let initial_bytes = self.reader.get_buffered_bytes();
-        let mut read_count = 0;
-        while !self.read_turns.is_run_complete(read_count) {
+        loop {
             let buffered_bytes = self.reader.get_buffered_bytes();
             let decode_body = |body: &[u8]| {
                 ARENA.with_borrow_mut(|arena| match &self.adapter {
@@ -266,31 +282,24 @@ impl ClientConnection<'_> {
                     self.checker.add_submission(submission, sample)
                 }
                 RequestFrame::Other(request) => {
-                    if let ClientRequest::Read { .. } = request {
-                        read_count += 1;
-                        self.read_turns.record_read(*self.first_read_at.get_or_insert_with(std::time::Instant::now));
-                    }
                     self.handle_request(request, buffered_bytes - self.reader.get_buffered_bytes())?
                 }
             }
         }
-        self.has_unhandled_input = self.read_turns.is_run_complete(read_count);
         let CheckedSubmissions { valid, failed } = self.checker.poll_checked(task).map_err(NetError::from)?;
         for (intent_id, error) in failed {
-            self.count_refusal(&error);
+            self.dispatcher.count_refusal(&error);
             self.output.lock().queue_unfiltered_response(&ClientResponse::SubmitFailed { intent_id, error });
         }
         if !valid.is_empty() {
             let size_bytes = valid.iter().map(|submission| submission.get_byte_count()).sum();
-            let bulk_writes = valid.iter().filter(|submission| !submission.is_urgent);
-            let bulk_cost = bulk_writes.map(|submission| get_write_cost(submission.get_byte_count())).sum();
-            self.output.lock().rates.record_writes(bulk_cost);
             let (connection_id, accepts_credit) = (self.connection_id, self.accepts_credit);
             self.queue_input(Input::Submit { connection_id, accepts_credit, submissions: valid }, size_bytes)?;
         }
         if !self.events.is_empty() {
             self.context.inputs.push_client_events(self.events.drain(..));
         }
+        self.read_turns.iter_mut().for_each(ReadTurns::queue_reads);
         let handled_bytes = initial_bytes - self.reader.get_buffered_bytes();
         self.meter.finish_frames(handled_bytes);
         Ok(handled_bytes)
@@ -362,22 +371,49 @@ impl ClientConnection<'_> {
             }
             ClientRequest::Status { request_id } => (*request_id, ReadKind::Other, Ok(())),
         };
-        // The rest of the node's budget is for the other connections.
-        let has_room = !self.read_turns.is_frequent() || !self.context.clients.read_budget.is_nearly_full();
-        let admission = self.output.lock().admit_read(request_id, kind, frame_bytes, has_room);
+        let request = match request {
+            ClientRequest::Read { request, .. } if kind == ReadKind::Other && result.is_ok() => {
+                self.handle_read(request_id, request, frame_bytes);
+                return Ok(());
+            }
+            request => request,
+        };
+        let admission = self.output.lock().admit_read(request_id, kind, frame_bytes, true, None);
         let error = match (admission, result) {
             (ReadAdmission::Duplicate, _) => return Ok(()),
             (ReadAdmission::Admitted, Ok(())) => return self.dispatch_request(request, frame_bytes),
             (_, Err(error)) => error,
             (ReadAdmission::Refused, _) => Refusal::Overloaded.into(),
         };
-        self.count_refusal(&error);
         if let ClientRequest::Status { .. } = request {
+            self.dispatcher.count_refusal(&error);
             // It has no error response.
             return Err(CloseReason::Overloaded);
         }
-        self.output.lock().queue_response(&ClientResponse::Read { request_id, result: Err(error) });
+        self.dispatcher.refuse_read(request_id, error);
         Ok(())
+    }
+
+    fn handle_read(&mut self, request_id: RequestId, request: ReadRequest, frame_bytes: usize) {
+        let now = std::time::Instant::now();
+        let received_at = *self.first_read_at.get_or_insert(now);
+        let pause_suspected_at = self.pause_suspected_at;
+        let read = ReceivedRead { request_id, request, frame_bytes, received_at, pause_suspected_at };
+        let has_time = |is_frequent: bool| {
+            let is_light = || !is_frequent && self.output.lock().get_read_queue().account.is_light(now);
+            now - received_at < MAX_INLINE_DURATION && self.inline_budget.is_available(now, is_light)
+        };
+        let (read, first_poll) = match &mut self.read_turns {
+            Some(turns) => (turns.add_read(read, has_time), FirstPoll::Now),
+            None => (Some(read), if has_time(false) { FirstPoll::Now } else { FirstPoll::Deferred }),
+        };
+        let Some(read) = read else { return };
+        self.pause_suspected_at.take_if(|suspected_at| self.context.reads.is_proved_after(*suspected_at));
+        let is_frequent = self.read_turns.as_ref().is_some_and(ReadTurns::is_frequent);
+        if first_poll == FirstPoll::Now {
+            self.inline_cpu_time.get_or_insert_with(read_thread_cpu_time);
+        }
+        self.dispatcher.start_read(read, first_poll, is_frequent, &mut self.events);
     }
 
     fn check_read(&mut self, request: &ReadRequest) -> Result<(), RequestError> {
@@ -400,35 +436,13 @@ impl ClientConnection<'_> {
     }
 
     fn dispatch_request(&mut self, request: ClientRequest, frame_bytes: usize) -> Result<(), CloseReason> {
-        let connection_id = self.connection_id;
-        if let (Some(filter), ClientRequest::Read { request_id, request }) = (&self.filter, &request) {
-            filter.record_read(*request_id, request);
-        }
-        self.pause_suspected_at.take_if(|suspected_at| self.context.reads.is_proved_after(*suspected_at));
-        match request {
-            ClientRequest::Read { request_id, request }
-                if self.pause_suspected_at.is_none()
-                    && let Some(snapshot) = self.context.reads.find_snapshot(&request) =>
-            {
-                let job = ReadJob::from_view(connection_id, request_id, request, snapshot);
-                let first_read_at = *self.first_read_at.get_or_insert_with(std::time::Instant::now);
-                start_inline_read(self.context, &self.output, job, first_read_at);
-                Ok(())
-            }
-            request => self.queue_input(Input::Client { connection_id, request }, frame_bytes),
-        }
+        self.queue_input(Input::Client { connection_id: self.connection_id, request }, frame_bytes)
     }
 
     fn queue_input(&mut self, input: Input, size_bytes: usize) -> Result<(), CloseReason> {
         let quota = self.quota.take_share(size_bytes).ok_or(CloseReason::Overloaded)?;
         self.events.push((Event::ClientInput { input, quota }, size_bytes));
         Ok(())
-    }
-
-    fn count_refusal(&self, error: &RequestError) {
-        if matches!(error, RequestError::Refused(_)) {
-            self.context.clients.refusal_count.fetch_add(1, Relaxed);
-        }
     }
 }
 

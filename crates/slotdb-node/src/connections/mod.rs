@@ -10,6 +10,7 @@ mod movable_socket;
 mod named_filter;
 mod peer;
 mod rare_events;
+mod read_dispatcher;
 mod read_turns;
 mod requests;
 mod responses;
@@ -130,7 +131,7 @@ async fn serve_local(context: Arc<Context>, stream: DuplexStream, grant: Grant, 
         false => context.identity.check_serving(),
     };
     if connection.receive_hello(context.identity.database_id, admit_hello).await.is_ok() {
-        client::serve_client(&context, context.clients.allocate_client_id(), connection, grant, label, None).await;
+        client::serve_client(&context, context.clients.allocate_client_id(), connection, grant, label, false).await;
     }
 }
 
@@ -164,8 +165,7 @@ async fn serve_socket(
                 let permit = context.clients.start_permits[shard_index].acquire().await;
                 tokio::task::yield_now().await;
                 drop(permit);
-                let turns = context.clients.read_turns[shard_index].clone();
-                client::serve_client(&context, connection_id, connection, grant, label, Some(turns)).await;
+                client::serve_client(&context, connection_id, connection, grant, label, true).await;
             });
         }
         // Anyone who reaches the port can cause these, so they must not fill the log by default.

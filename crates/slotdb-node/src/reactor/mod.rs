@@ -72,7 +72,6 @@ impl Reactor {
             }
             if let Some(delay) = queues.clients_queued_at.take().map(|queued_at| queued_at.elapsed()) {
                 self.context.statistics.stages.record_sample(WriteStage::InputQueue.create_sample(delay));
-                self.context.clients.rate_control.record_input_delay(delay);
             }
             if !queues.clients.is_empty() {
                 let delay = self.delay_probe.measure_delay(woken_at, &self.context.runtimes.connections);

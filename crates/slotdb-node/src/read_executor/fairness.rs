@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -34,8 +34,6 @@ struct Usage {
     mean_count: f64,
     updated_at: Instant,
     active_count: u32,
-    /// Since the last call of [`ReadAccount::take_cpu_time`].
-    cpu_time: Duration,
 }
 
 /// One read that is executing or waiting. Dropping it charges the account.
@@ -73,26 +71,13 @@ struct WaiterGuard<'a>(&'a FairPermits, (u64, u64));
 
 impl Default for ReadAccount {
     fn default() -> Self {
-        Self(Mutex::new(Usage {
-            mean_count: 0.0,
-            updated_at: Instant::now(),
-            active_count: 0,
-            cpu_time: Duration::ZERO,
-        }))
+        Self(Mutex::new(Usage { mean_count: 0.0, updated_at: Instant::now(), active_count: 0 }))
     }
 }
 
 impl ReadAccount {
     pub fn is_light(&self, now: Instant) -> bool {
         self.0.lock().get_load(now) < MAX_LIGHT_LOAD
-    }
-
-    pub fn add_cpu_time(&self, cpu_time: Duration) {
-        self.0.lock().cpu_time += cpu_time;
-    }
-
-    pub fn take_cpu_time(&self) -> Duration {
-        std::mem::take(&mut self.0.lock().cpu_time)
     }
 
     pub fn create_charge(self: &Arc<Self>) -> ReadCharge {
@@ -207,6 +192,8 @@ impl Drop for WaiterGuard<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::FutureExt;
 
     use super::*;

@@ -17,8 +17,7 @@ use slotdb_txn::Catalog;
 use tokio::sync::Semaphore;
 
 use self::fairness::FairPermits;
-use self::inline::InlineBudget;
-pub use self::inline::MAX_INLINE_DURATION;
+pub use self::inline::{InlineBudget, MAX_INLINE_DURATION};
 pub use self::queue::{NodeReadQueue, Permits, ReadQueue, ReadQueues};
 use crate::clock::convert_from_std;
 

@@ -10,13 +10,13 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, ready};
+use std::time::{Duration, Instant};
 
 use slotdb_format::limits::{MAX_GET_BYTES, MAX_PAGE_BYTES};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio_util::sync::{CancellationToken, PollSemaphore};
 
 use super::fairness::{FairPermit, FairPermits, ReadAccount, ReadCharge};
-use crate::cpu_clock::read_thread_cpu_time;
 
 /// What every executing read may hold. Byte permits are taken in multiples of it.
 const CHEAP_READ_BYTES: usize = 256 << 10;
@@ -75,6 +75,19 @@ impl NodeReadQueue {
             cpu_turns: Arc::new(Semaphore::new(turn_count)),
         }
     }
+
+    pub fn has_free_turn(&self) -> bool {
+        self.cpu_turns.available_permits() > 0
+    }
+
+    /// Also returns how long other reads have kept it waiting.
+    pub async fn acquire_turn(&self) -> (SemaphorePermit<'_>, Duration) {
+        if let Ok(turn) = self.cpu_turns.try_acquire() {
+            return (turn, Duration::ZERO);
+        }
+        let started_at = Instant::now();
+        (self.cpu_turns.acquire().await.expect("cpu_turns is never closed"), started_at.elapsed())
+    }
 }
 
 impl ReadQueue {
@@ -106,19 +119,16 @@ impl ReadQueue {
 }
 
 impl ReadQueues<'_> {
-    /// Each poll of `read` needs a turn, unless it `is_light`. It holds none while it waits. The connection is charged
-    /// the CPU time.
-    pub async fn run_in_turns<T>(self, is_light: bool, read: impl Future<Output = T>) -> T {
+    /// Each poll of `read` needs a turn, unless it `is_light`. It holds none while it waits.
+    /// With `has_turn`, the caller holds that of the first.
+    pub async fn run_in_turns<T>(self, is_light: bool, mut has_turn: bool, read: impl Future<Output = T>) -> T {
         let (mut read, mut turns) = (pin!(read), (!is_light).then(|| PollSemaphore::new(self.node.cpu_turns.clone())));
         poll_fn(|context| -> Poll<T> {
             let _turn = match &mut turns {
-                Some(turns) => ready!(turns.poll_acquire(context)),
-                None => None,
+                Some(turns) if !std::mem::take(&mut has_turn) => ready!(turns.poll_acquire(context)),
+                _ => None,
             };
-            let start_time = read_thread_cpu_time();
-            let poll = read.as_mut().poll(context);
-            self.connection.account.add_cpu_time(read_thread_cpu_time().saturating_sub(start_time));
-            poll
+            read.as_mut().poll(context)
         })
         .await
     }
@@ -194,12 +204,12 @@ mod tests {
     fn only_light_reads_run_without_a_turn() {
         let node = NodeReadQueue::new(FairPermits::new(1, 0, Box::new(|| 1.0)), MAX_READ_BYTES, 1);
         let queues = ReadQueues { connection: &ReadQueue::new(1, MAX_READ_BYTES), node: &node };
-        let run_read = |is_light| queues.run_in_turns(is_light, async {}).now_or_never().is_some();
+        let run_read = |is_light| queues.run_in_turns(is_light, false, async {}).now_or_never().is_some();
         assert_eq!(
-            queues.run_in_turns(false, async { [true, false].map(run_read) }).now_or_never(),
+            queues.run_in_turns(false, false, async { [true, false].map(run_read) }).now_or_never(),
             Some([true, false])
         );
-        let mut waiting_read = Box::pin(queues.run_in_turns(false, std::future::pending::<()>()));
+        let mut waiting_read = Box::pin(queues.run_in_turns(false, false, std::future::pending::<()>()));
         assert!((&mut waiting_read).now_or_never().is_none() && run_read(false));
     }
 

@@ -26,8 +26,15 @@ pub(super) async fn open_connection(node: &NodeHandle) -> Connection {
     connection
 }
 
+/// Skips rate limits, which depend on how busy the machine is.
 pub(super) async fn read_response(connection: &mut Connection) -> Result<ClientResponse, NetError> {
-    tokio::time::timeout(TIMEOUT, connection.reader.read_message()).await.expect("the node answers or closes")
+    loop {
+        let result = tokio::time::timeout(TIMEOUT, connection.reader.read_message()).await;
+        match result.expect("the node answers or closes")? {
+            ClientResponse::RateLimits(_) => {}
+            response => return Ok(response),
+        }
+    }
 }
 
 /// A node that has lost the store closes the connections of all other writers, to move them.

@@ -5,7 +5,6 @@ mod fairness;
 mod jobs;
 mod limits;
 mod lost_segments;
-mod rate_limits;
 mod reads;
 mod segments;
 mod startup;

@@ -1,6 +1,7 @@
 //! Local reads that bypass the node's thread, and more reads than a node can execute.
 
 mod outdated;
+mod turns;
 
 use slotdb::{Consistency, Error, KeyRange, RefusalReason, Route, Scan};
 use slotdb_emulator::{Fault, FaultKind, Operation};
