@@ -403,11 +403,11 @@ impl ClientConnection<'_> {
             let is_light = || !is_frequent && self.output.lock().get_read_queue().account.is_light(now);
             now - received_at < MAX_INLINE_DURATION && self.inline_budget.is_available(now, is_light)
         };
-        let (read, first_poll) = match &mut self.read_turns {
-            Some(turns) => (turns.add_read(read, has_time), FirstPoll::Now),
-            None => (Some(read), if has_time(false) { FirstPoll::Now } else { FirstPoll::Deferred }),
+        let started_read = match &mut self.read_turns {
+            Some(turns) => turns.add_read(read, has_time),
+            None => Some((read, if has_time(false) { FirstPoll::Now } else { FirstPoll::Deferred })),
         };
-        let Some(read) = read else { return };
+        let Some((read, first_poll)) = started_read else { return };
         self.pause_suspected_at.take_if(|suspected_at| self.context.reads.is_proved_after(*suspected_at));
         let is_frequent = self.read_turns.as_ref().is_some_and(ReadTurns::is_frequent);
         if first_poll == FirstPoll::Now {

@@ -1,4 +1,4 @@
-//! The reads of a connection that sends many, or that the thread of its socket has no time for, wait here. One task on the
+//! The reads of a connection that sends many, or that already waits for the node's permits, wait here. One task on the
 //! read threads starts them, in turns with the other such connections. The socket is still read, so writes and pings pass.
 //!
 //! A turn that had to wait tells the client how often to send, so that the excess waits there. That interval is only the
@@ -18,6 +18,7 @@ use tokio::task::coop::unconstrained;
 
 use super::read_dispatcher::{ReadDispatcher, ReceivedRead};
 use crate::budget::Reservation;
+use crate::read_executor::{ReadQueue, ReadQueues};
 use crate::reads::FirstPoll;
 
 /// A connection that sends more is *frequent*, after a burst of as many.
@@ -42,6 +43,7 @@ pub(super) struct ReadTurns {
     /// Of the current run of frames.
     received: Vec<ReceivedRead>,
     dispatcher: Arc<ReadDispatcher>,
+    read_queue: Arc<ReadQueue>,
     queue: Arc<Mutex<WaitingReads>>,
     /// Of `queue` and of the connection's output, as of the start of the current run of frames.
     has_task: bool,
@@ -60,11 +62,13 @@ impl ReadTurns {
     pub fn new(dispatcher: Arc<ReadDispatcher>) -> Self {
         let reservation = Reservation::new(dispatcher.context.clients.read_budget.clone());
         let queue = WaitingReads { reads: VecDeque::new(), reservation, has_task: false, blocked_waker: None };
+        let read_queue = dispatcher.output.lock().get_read_queue();
         Self {
             token_count: INITIAL_TOKEN_COUNT,
             updated_at: Instant::now(),
             received: Vec::new(),
             dispatcher,
+            read_queue,
             queue: Arc::new(Mutex::new(queue)),
             has_task: false,
             read_interval: Duration::ZERO,
@@ -75,26 +79,40 @@ impl ReadTurns {
         self.token_count < 0.0
     }
 
-    /// Returns `read` if the connection's own task may start it, for which that must `have_time`.
-    pub fn add_read(&mut self, read: ReceivedRead, has_time: impl FnOnce(bool) -> bool) -> Option<ReceivedRead> {
+    /// Returns `read` unless it must wait for a turn. `has_time` says whether the connection's thread may execute it, and
+    /// is told whether the connection is frequent.
+    pub fn add_read(
+        &mut self,
+        read: ReceivedRead,
+        has_time: impl FnOnce(bool) -> bool,
+    ) -> Option<(ReceivedRead, FirstPoll)> {
         if read.received_at != self.updated_at {
             (self.has_task, self.read_interval) =
                 (self.queue.lock().has_task, self.dispatcher.output.lock().get_read_interval());
             self.refill_tokens(read.received_at);
         }
-        self.token_count = (self.token_count - 1.0).max(-MAX_INFREQUENT_READS_PER_SECOND);
+        self.take_tokens(1);
+        let is_frequent = self.is_frequent();
         let is_next =
             || !self.has_task && self.received.is_empty() && self.dispatcher.context.reads.queue.has_free_turn();
-        if (!self.is_frequent() || is_next()) && has_time(self.is_frequent()) {
-            if !std::mem::take(&mut self.read_interval).is_zero() {
-                self.dispatcher.output.lock().set_read_interval(Duration::ZERO);
+        let first_poll = match self.read_queue.is_waiting_for_node() || (is_frequent && !is_next()) {
+            true => None,
+            false if has_time(is_frequent) => Some(FirstPoll::Now),
+            false if is_frequent => None,
+            false => {
+                // Otherwise enough connections that each send few reads would saturate their thread.
+                self.take_tokens(MIN_READS_PER_TURN);
+                Some(FirstPoll::Deferred)
             }
-            return Some(read);
+        };
+        let Some(first_poll) = first_poll else {
+            self.received.push(read);
+            return None;
+        };
+        if !std::mem::take(&mut self.read_interval).is_zero() {
+            self.dispatcher.output.lock().set_read_interval(Duration::ZERO);
         }
-        // Otherwise enough connections that each send few reads would take all the time of their thread.
-        self.token_count = self.token_count.min(0.0);
-        self.received.push(read);
-        None
+        Some((read, first_poll))
     }
 
     /// Queues the reads that [`Self::add_read`] has kept. Call it after the earlier inputs have gone to the node's thread.
@@ -114,7 +132,7 @@ impl ReadTurns {
         if !std::mem::replace(&mut queue.has_task, true) {
             drop(queue);
             // The first poll takes the position among the turns, so the runtime's own queue holds only granted ones.
-            let mut task = Box::pin(run_turns(self.dispatcher.clone(), self.queue.clone()));
+            let mut task = Box::pin(run_turns(self.dispatcher.clone(), self.read_queue.clone(), self.queue.clone()));
             if unconstrained(&mut task).now_or_never().is_none() {
                 self.dispatcher.context.runtimes.read.spawn(task);
             }
@@ -129,6 +147,10 @@ impl ReadTurns {
             || (waiting_bytes > 0 && self.dispatcher.context.clients.read_budget.is_half_full());
         queue.blocked_waker = is_full.then(|| task.waker().clone());
         is_full
+    }
+
+    fn take_tokens(&mut self, count: usize) {
+        self.token_count = (self.token_count - count as f64).max(-MAX_INFREQUENT_READS_PER_SECOND);
     }
 
     fn refill_tokens(&mut self, now: Instant) {
@@ -148,16 +170,17 @@ impl WaitingReads {
 }
 
 /// Ends when `queue` is empty, or the connection has closed.
-async fn run_turns(dispatcher: Arc<ReadDispatcher>, queue: Arc<Mutex<WaitingReads>>) {
+async fn run_turns(dispatcher: Arc<ReadDispatcher>, read_queue: Arc<ReadQueue>, queue: Arc<Mutex<WaitingReads>>) {
     loop {
-        let (_turn, wait) = dispatcher.context.reads.queue.acquire_turn().await;
+        let (_turn, wait) =
+            ReadQueues { connection: &read_queue, node: &dispatcher.context.reads.queue }.acquire_turn().await;
         // Only the read threads continue from here, and they run other tasks between two turns.
         yield_once().await;
         if dispatcher.output.lock().is_failed() {
             return;
         }
         let (started_at, mut events, mut started_count) = (Instant::now(), Vec::new(), 0);
-        while started_count == 0 || started_at.elapsed() < TURN_DURATION {
+        while started_count == 0 || (started_at.elapsed() < TURN_DURATION && !read_queue.is_waiting_for_node()) {
             let Some(read) = queue.lock().take_read() else { break };
             dispatcher.start_read(read, FirstPoll::InTurn, true, &mut events);
             started_count += 1;

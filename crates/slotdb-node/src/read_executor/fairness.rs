@@ -48,7 +48,6 @@ pub struct FairPermits {
     reserved_count: usize,
     max_heavy_count: usize,
     get_store_share: StoreShare,
-    max_waiting: usize,
     state: Mutex<PermitState>,
 }
 
@@ -120,34 +119,31 @@ impl Drop for ReadCharge {
 }
 
 impl FairPermits {
-    pub fn new(permit_count: usize, max_waiting: usize, get_store_share: StoreShare) -> Arc<Self> {
+    pub fn new(permit_count: usize, get_store_share: StoreShare) -> Arc<Self> {
         let state =
             PermitState { free_count: permit_count, heavy_count: 0, waiters: BTreeMap::new(), arrival_count: 0 };
         let reserved_count = permit_count / RESERVE_DIVISOR;
         let max_heavy_count = permit_count - reserved_count;
-        Arc::new(Self { reserved_count, max_heavy_count, get_store_share, max_waiting, state: Mutex::new(state) })
+        Arc::new(Self { reserved_count, max_heavy_count, get_store_share, state: Mutex::new(state) })
     }
 
     pub fn try_acquire(self: &Arc<Self>, charge: &ReadCharge) -> Option<FairPermit> {
         self.take_permit(&mut self.state.lock(), charge.load)
     }
 
-    /// `None` if the queue is full and this read has the highest load in it, now or later.
-    pub async fn acquire(self: &Arc<Self>, charge: &ReadCharge) -> Option<FairPermit> {
+    /// The budget for unanswered reads bounds those that wait.
+    pub async fn acquire(self: &Arc<Self>, charge: &ReadCharge) -> FairPermit {
         let (receiver, _guard) = {
             let mut state = self.state.lock();
             if let Some(permit) = self.take_permit(&mut state, charge.load) {
-                return Some(permit);
+                return permit;
             }
             let ((sender, receiver), key) = (oneshot::channel(), (charge.load.to_bits(), state.arrival_count));
             state.arrival_count += 1;
             state.waiters.insert(key, sender);
-            if state.waiters.len() > self.max_waiting {
-                state.waiters.pop_last();
-            }
             (receiver, WaiterGuard(self, key))
         };
-        receiver.await.ok()
+        receiver.await.expect("a waiter leaves the queue only with a permit")
     }
 
     /// Unless the store's share has just grown, no waiter could take a free permit, so a read that can overtakes only
@@ -199,9 +195,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn costly_connection_leaves_a_reserve_waits_behind_others_and_is_refused_first() {
+    fn costly_connection_leaves_a_reserve_and_waits_behind_others() {
         let (permits, [scraper, customer]) =
-            (FairPermits::new(8, 2, Box::new(|| 1.0)), [(); 2].map(|()| Arc::<ReadAccount>::default()));
+            (FairPermits::new(8, Box::new(|| 1.0)), [(); 2].map(|()| Arc::<ReadAccount>::default()));
         let _earlier_charges = [(); 3].map(|()| scraper.create_charge());
         let scraper_charges = [(); 8].map(|()| scraper.create_charge());
         let mut held = Vec::from_iter(scraper_charges.iter().filter_map(|charge| permits.try_acquire(charge)));
@@ -213,18 +209,17 @@ mod tests {
         drop(permits.try_acquire(&customer_charges[3]).expect("a light read takes the reserve"));
         let mut customer_read = Box::pin(permits.acquire(&customer_charges[4]));
         assert!((&mut customer_read).now_or_never().is_none());
-        assert!(matches!((&mut scraper_reads[1]).now_or_never(), Some(None)), "the highest load is refused");
         held.pop();
         assert!((&mut scraper_reads[0]).now_or_never().is_none());
-        drop(customer_read.now_or_never().flatten().expect("the lowest load is first"));
-        assert!(matches!((&mut scraper_reads[0]).now_or_never(), Some(Some(_))));
+        drop(customer_read.now_or_never().expect("the lowest load is first"));
+        assert!((&mut scraper_reads[0]).now_or_never().is_some());
     }
 
     #[test]
     fn heavy_reads_shrink_with_the_share_of_a_throttling_store_and_light_reads_do_not() {
         let share = Arc::new(Mutex::new(0.0));
         let shared = share.clone();
-        let permits = FairPermits::new(128, 128, Box::new(move || *shared.lock()));
+        let permits = FairPermits::new(128, Box::new(move || *shared.lock()));
         let [scraper, customer] = [(); 2].map(|()| Arc::<ReadAccount>::default());
         let charges = [(); 100].map(|()| scraper.create_charge());
         let mut held = Vec::from_iter(charges[4..].iter().filter_map(|charge| permits.try_acquire(charge)));
@@ -235,14 +230,13 @@ mod tests {
         assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
         *share.lock() = 0.5;
         held.pop();
-        held.extend(reads.iter_mut().filter_map(|read| read.now_or_never().flatten()));
+        held.extend(reads.iter_mut().filter_map(|read| read.now_or_never()));
         assert_eq!(held.len(), 48);
     }
 
     #[test]
     fn cancelled_waiter_loses_no_permit() {
-        let (permits, charge) =
-            (FairPermits::new(1, 8, Box::new(|| 1.0)), Arc::<ReadAccount>::default().create_charge());
+        let (permits, charge) = (FairPermits::new(1, Box::new(|| 1.0)), Arc::<ReadAccount>::default().create_charge());
         for is_granted in [false, true] {
             let (mut permit, mut read) = (permits.try_acquire(&charge), Box::pin(permits.acquire(&charge)));
             assert!(permit.is_some() && (&mut read).now_or_never().is_none());

@@ -23,7 +23,6 @@ use crate::clock::convert_from_std;
 
 /// Reads that hold little memory. Those that wait for a peer or the store must leave permits for cached ones.
 const MAX_EXECUTING_READS: usize = 2048;
-const MAX_WAITING_READS: usize = 4096;
 /// The rows that all other executing reads hold. Encoding a response briefly doubles its share.
 const MAX_COSTLY_READ_BYTES: usize = 256 << 20;
 /// A read of history may replay part of the log.
@@ -41,8 +40,7 @@ pub struct ReadExecutor {
 
 impl ReadExecutor {
     pub fn new(client_thread_count: usize, read_thread_count: usize, bucket: Bucket) -> Self {
-        let permits =
-            FairPermits::new(MAX_EXECUTING_READS, MAX_WAITING_READS, Box::new(move || bucket.get_background_share()));
+        let permits = FairPermits::new(MAX_EXECUTING_READS, Box::new(move || bucket.get_background_share()));
         Self {
             view: RwLock::new(None),
             queue: NodeReadQueue::new(permits, MAX_COSTLY_READ_BYTES, read_thread_count),

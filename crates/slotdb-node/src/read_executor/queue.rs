@@ -13,7 +13,7 @@ use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
 use slotdb_format::limits::{MAX_GET_BYTES, MAX_PAGE_BYTES};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
 use tokio_util::sync::{CancellationToken, PollSemaphore};
 
 use super::fairness::{FairPermit, FairPermits, ReadAccount, ReadCharge};
@@ -30,7 +30,18 @@ pub struct ReadQueue {
     executing: Arc<Semaphore>,
     costly_bytes: Arc<Semaphore>,
     pub account: Arc<ReadAccount>,
+    /// How many reads wait for a permit of the node.
+    node_waiters: watch::Sender<usize>,
     closed: CancellationToken,
+}
+
+/// One of [`ReadQueue::node_waiters`].
+struct NodeWaiter<'a>(&'a watch::Sender<usize>);
+
+impl Drop for NodeWaiter<'_> {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
 }
 
 pub struct NodeReadQueue {
@@ -79,15 +90,6 @@ impl NodeReadQueue {
     pub fn has_free_turn(&self) -> bool {
         self.cpu_turns.available_permits() > 0
     }
-
-    /// Also returns how long other reads have kept it waiting.
-    pub async fn acquire_turn(&self) -> (SemaphorePermit<'_>, Duration) {
-        if let Ok(turn) = self.cpu_turns.try_acquire() {
-            return (turn, Duration::ZERO);
-        }
-        let started_at = Instant::now();
-        (self.cpu_turns.acquire().await.expect("cpu_turns is never closed"), started_at.elapsed())
-    }
 }
 
 impl ReadQueue {
@@ -97,6 +99,7 @@ impl ReadQueue {
             executing: Arc::new(Semaphore::new(max_executing)),
             account: Arc::default(),
             costly_bytes: Arc::new(Semaphore::new(max_costly_bytes)),
+            node_waiters: watch::Sender::new(0),
             closed: CancellationToken::new(),
         }
     }
@@ -106,6 +109,10 @@ impl ReadQueue {
         self.executing.close();
         self.costly_bytes.close();
         self.closed.cancel();
+    }
+
+    pub fn is_waiting_for_node(&self) -> bool {
+        *self.node_waiters.borrow() > 0
     }
 
     pub async fn wait_until_closed(&self) {
@@ -118,7 +125,20 @@ impl ReadQueue {
     }
 }
 
-impl ReadQueues<'_> {
+impl<'a> ReadQueues<'a> {
+    /// A turn to start further reads, once no earlier one waits for the node's permits. Also returns how long other reads
+    /// have kept it waiting.
+    pub async fn acquire_turn(self) -> (SemaphorePermit<'a>, Duration) {
+        if !self.connection.is_waiting_for_node()
+            && let Ok(turn) = self.node.cpu_turns.try_acquire()
+        {
+            return (turn, Duration::ZERO);
+        }
+        let started_at = Instant::now();
+        _ = self.connection.node_waiters.subscribe().wait_for(|count| *count == 0).await;
+        (self.node.cpu_turns.acquire().await.expect("cpu_turns is never closed"), started_at.elapsed())
+    }
+
     /// Each poll of `read` needs a turn, unless it `is_light`. It holds none while it waits.
     /// With `has_turn`, the caller holds that of the first.
     pub async fn run_in_turns<T>(self, is_light: bool, mut has_turn: bool, read: impl Future<Output = T>) -> T {
@@ -140,11 +160,13 @@ impl ReadQueues<'_> {
         Some(Permits { connection, node, charge: charge.start_execution(), costly_bytes: 0 })
     }
 
-    /// `None` if the node's queue is full, or the connection's is closed.
+    /// `None` if the connection's queue is closed.
     pub async fn admit_read(self) -> Option<Permits> {
         let connection = self.connection.executing.clone().acquire_owned().await.ok()?;
         let charge = self.connection.account.create_charge();
-        let node = NodePermit::Cheap { _permit: self.node.executing.acquire(&charge).await? };
+        self.connection.node_waiters.send_modify(|count| *count += 1);
+        let _waiter = NodeWaiter(&self.connection.node_waiters);
+        let node = NodePermit::Cheap { _permit: self.node.executing.acquire(&charge).await };
         Some(Permits { connection, node, charge: charge.start_execution(), costly_bytes: 0 })
     }
 
@@ -202,7 +224,7 @@ mod tests {
 
     #[test]
     fn only_light_reads_run_without_a_turn() {
-        let node = NodeReadQueue::new(FairPermits::new(1, 0, Box::new(|| 1.0)), MAX_READ_BYTES, 1);
+        let node = NodeReadQueue::new(FairPermits::new(1, Box::new(|| 1.0)), MAX_READ_BYTES, 1);
         let queues = ReadQueues { connection: &ReadQueue::new(1, MAX_READ_BYTES), node: &node };
         let run_read = |is_light| queues.run_in_turns(is_light, false, async {}).now_or_never().is_some();
         assert_eq!(
@@ -216,7 +238,7 @@ mod tests {
     #[test]
     fn costly_reads_are_bounded_by_bytes_and_leave_their_cheap_permits_to_others() {
         let [first, second, third] = [(); 3].map(|()| ReadQueue::new(1, MAX_READ_BYTES));
-        let node = NodeReadQueue::new(FairPermits::new(1, 0, Box::new(|| 1.0)), 2 * MAX_READ_BYTES, 1);
+        let node = NodeReadQueue::new(FairPermits::new(1, Box::new(|| 1.0)), 2 * MAX_READ_BYTES, 1);
         let [first, second, third] = [&first, &second, &third].map(|connection| ReadQueues { connection, node: &node });
         let start_read = |queues: ReadQueues<'_>, total_bytes| {
             let mut permits = queues.try_admit_read().expect("no cheap read is executing");

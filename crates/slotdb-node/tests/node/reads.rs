@@ -44,14 +44,9 @@ async fn count_rows(database: Database) -> slotdb::Result<usize> {
     Ok(database.scan(Scan::new(TABLE, KeyRange::between(0, ROW_COUNT))).await?.rows.len())
 }
 
-/// Starts `read_count` blocked reads on each of `client_count` connections. All but `admitted_count`
-/// must be refused while they are blocked, a write must commit meanwhile, and the others must wait and then succeed.
-async fn assert_excess_is_refused(
-    consistency: Consistency,
-    client_count: usize,
-    read_count: usize,
-    admitted_count: usize,
-) {
+/// Starts `read_count` blocked reads on each of `client_count` connections. A write must commit meanwhile, and every read
+/// must wait and then succeed.
+async fn assert_blocked_reads_wait(consistency: Consistency, client_count: usize, read_count: usize) {
     let emulator = start_emulator();
     let (nodes, _guard) = start_uncached_node(&emulator).await;
     let mut clients = Vec::new();
@@ -61,38 +56,29 @@ async fn assert_excess_is_refused(
     let writer = clients.pop().unwrap();
     assert!(writer.insert(TABLE, -1, vec![1]).await.unwrap().is_accepted());
     block_table_reads(&emulator);
-    // The reserve fills only with light reads that arrive after the others have taken their permits.
-    let mut reads = JoinSet::new();
-    for group in clients.chunks(admitted_count / read_count + 1) {
-        let handles = group.iter().map(|client| client.with_timeout(Duration::from_secs(120)));
-        reads.extend(handles.flat_map(|client| (0..read_count).map(move |_| count_rows(client.clone()))));
-        while reads.len() > admitted_count {
-            let result = reads.join_next().await.unwrap().unwrap();
-            assert!(matches!(result, Err(Error::Refused(RefusalReason::Overloaded))), "{result:?}");
-        }
-    }
+    let handles = clients.iter().map(|client| client.with_timeout(Duration::from_secs(120)));
+    let mut reads =
+        JoinSet::from_iter(handles.flat_map(|client| (0..read_count).map(move |_| count_rows(client.clone()))));
     assert!(writer.insert(TABLE, -2, vec![1]).await.unwrap().is_accepted());
     tokio::time::sleep(Duration::from_millis(1500)).await;
-    assert!(reads.try_join_next().is_none(), "fewer than {admitted_count} reads were admitted");
+    assert!(reads.try_join_next().is_none(), "a blocked read has ended");
     emulator.clear_faults();
     for result in reads.join_all().await {
         assert_eq!(result.unwrap(), ROW_COUNT as usize);
     }
-    let refusal_count = nodes[0].get_status().await.unwrap().refusal_count;
-    assert!(refusal_count as usize >= client_count * read_count - admitted_count, "{refusal_count}");
     assert_eq!(count_rows(writer).await.unwrap(), ROW_COUNT as usize);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn reads_beyond_the_capacity_of_the_node_are_refused_while_writes_commit() {
+async fn reads_beyond_the_capacity_of_the_node_wait_while_writes_commit() {
     for consistency in [Consistency::Local, Consistency::Strong] {
-        assert_excess_is_refused(consistency, 330, 32, 2048 + 4096).await;
+        assert_blocked_reads_wait(consistency, 330, 32).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reads_beyond_the_permits_of_one_connection_wait_for_as_long_as_their_caller() {
-    assert_excess_is_refused(Consistency::Local, 1, 200, 200).await;
+    assert_blocked_reads_wait(Consistency::Local, 1, 200).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -103,7 +89,7 @@ async fn reads_beyond_the_capacity_of_one_connection_are_refused_while_other_con
     assert!(other.insert(TABLE, -1, vec![1]).await.unwrap().is_accepted());
     block_table_reads(&emulator);
     let database = database.with_consistency(Consistency::Local).with_timeout(Duration::from_secs(120));
-    // Each counts as over 4 KiB of the connection's 64 MiB, and they exceed the node's queue.
+    // Each counts as over 4 KiB of the connection's 64 MiB.
     let mut reads: JoinSet<_> = (0..16_384).map(|_| count_rows(database.clone())).collect();
     let result = reads.join_next().await.unwrap().unwrap();
     assert!(matches!(result, Err(Error::Refused(RefusalReason::Overloaded))), "{result:?}");
