@@ -112,8 +112,10 @@ impl Checkpointer {
         let (cursor, catalog) = (advance_cursor(parent.cursor, last_layer.get_cursor()), last_layer.get_catalog());
         let (flushed_runs, flushed_spans): (Vec<_>, Vec<_>) =
             outputs.into_iter().map(|output| (output.run, output.spans)).unzip();
-        let (flushed_spans, inlining) = (flushed_spans.concat(), pool.inline_batches(own_batches));
-        let batches = self.flush_queue.start_offered_jobs_until(end, parent.number.next(), inlining).await?;
+        let (flushed_spans, reserve) = (flushed_spans.concat(), pool.worker.run_writer.reserve_flush(&own_batches));
+        let inlining = async { Ok::<_, StorageError>((reserve.await, pool.inline_batches(own_batches).await?)) };
+        let (reservation, batches) =
+            self.flush_queue.start_offered_jobs_until(end, parent.number.next(), inlining).await?;
 
         let mut history = parent.history.clone();
         history.checkpoints.push(parent.to_retained());
@@ -135,7 +137,7 @@ impl Checkpointer {
         );
         let (new_spans, maintenance, written) =
             self.flush_queue.start_offered_jobs_until(end, parent.number.next(), writing).await;
-        drop(batches);
+        drop((batches, reservation));
         let (mut written, ()) = (written?, maintenance?);
         match new_spans {
             Err(_) if is_planted(PlantedBug::CollectBeforeArchiving) => {}

@@ -132,6 +132,13 @@ impl SegmentFetcher {
         drop(cache);
     }
 
+    pub fn set_capacity(&self, cache_bytes: u64) {
+        let mut cache = self.cache.lock();
+        cache.max_bytes = cache_bytes;
+        let _evicted = cache.evict_excess();
+        drop(cache);
+    }
+
     pub fn get_cached_bytes(&self) -> u64 {
         self.cache.lock().byte_count
     }
@@ -277,9 +284,15 @@ impl RangeCache {
     fn insert_range(&mut self, name: SegmentName, range: Range<u64>, read: RangeRead) {
         self.byte_count += range.end - range.start;
         self.segments.entry(name).or_default().push((range, read));
+        self.evict_excess();
+    }
+
+    fn evict_excess(&mut self) -> Vec<(Range<u64>, RangeRead)> {
+        let mut evicted = Vec::new();
         while let Some(oldest) = self.segments.keys().next().copied().filter(|_| self.byte_count > self.max_bytes) {
-            self.remove_segment(oldest);
+            evicted.extend(self.remove_segment(oldest));
         }
+        evicted
     }
 
     /// Removes the ranges that contain `range`. The segment's others may be its last copies.

@@ -10,8 +10,6 @@ use crate::error::ApiError;
 
 /// The buffers of a watch's connection and of its TLS session, its tasks, and a decoded window.
 const WATCH_BYTES: usize = 64 << 10;
-/// For a system that does not report its memory.
-const ASSUMED_MEMORY_BYTES: usize = 8 << 30;
 
 /// With whether it is the permit of a watch.
 #[derive(Clone)]
@@ -50,14 +48,4 @@ impl WatchLimit {
         *connection.0.lock() = (permit, true);
         Ok(())
     }
-}
-
-/// The memory of the machine, or the limit of the process's container if that is lower.
-pub fn read_memory_bytes() -> usize {
-    let read_number =
-        |path| std::fs::read_to_string(path).ok()?.split_whitespace().find_map(|word| word.parse::<usize>().ok());
-    let limits = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"].map(read_number);
-    // The first line is `MemTotal`, in KiB.
-    let machine_bytes = read_number("/proc/meminfo").map_or(ASSUMED_MEMORY_BYTES, |size| size.saturating_mul(1024));
-    limits.into_iter().flatten().fold(machine_bytes, usize::min)
 }

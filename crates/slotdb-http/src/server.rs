@@ -31,7 +31,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::callers::Callers;
-use crate::connection_permit::{ConnectionPermit, WatchLimit, read_memory_bytes};
+use crate::connection_permit::{ConnectionPermit, WatchLimit};
 use crate::context::Context;
 use crate::endpoints::create_router;
 use crate::error::ApiError;
@@ -66,7 +66,7 @@ pub struct HttpOptions {
 
 impl HttpOptions {
     pub fn new(listen_address: SocketAddr) -> Self {
-        let memory_bytes = read_memory_bytes();
+        let memory_bytes = slotdb_node::read_memory_bytes();
         Self {
             listen_address,
             // A watch counts here until its request has arrived, and thousands connect at once after a node has failed.

@@ -5,6 +5,7 @@
 mod base;
 pub mod compaction;
 mod filter;
+mod job_memory;
 mod layer;
 mod page_cache;
 mod prefetch;
@@ -17,6 +18,7 @@ mod yielding;
 
 pub use base::{BaseReader, HeaderReader, LoadError, ReadDepth, ScanPage, ScanRequest, SharedBase};
 pub use filter::{KeyFilter, KeyHash};
+pub use job_memory::{JobMemory, Reservation, ReservationKind};
 pub use layer::{Layer, LayerBatch};
 pub use page_cache::{PageCache, PageExpiry};
 pub use prefetch::prefetch_bytes;

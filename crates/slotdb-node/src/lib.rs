@@ -47,7 +47,9 @@ pub use options::{NodeOptions, Runtimes};
 pub use security::{Access, Permission, Security, check_listen_address};
 pub use slotdb_cluster::{NodeTuning, SegmentPolicy};
 pub use slotdb_net::NetError;
-pub use slotdb_store::{Bucket, BucketError, BucketOptions, MirrorAccess, StorageConfig, ZonalOptions};
+pub use slotdb_store::{
+    Bucket, BucketError, BucketOptions, MirrorAccess, StorageConfig, ZonalOptions, read_memory_bytes,
+};
 pub use statistics::ClientLabel;
 #[cfg(feature = "fault-injection")]
 pub use {faults::InjectedFaults, handle::start_node_with_faults};

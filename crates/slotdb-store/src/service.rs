@@ -26,6 +26,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::background::BackgroundRuntime;
 use crate::collection::{Publications, run_collector, run_zonal_collectors};
+use crate::memory::MemoryAccount;
 use crate::ownership::OwnedPrefix;
 use crate::tables::DiskErasure;
 use crate::{JobService, ObjectClient, StorageConfig, create_table_cache};
@@ -61,6 +62,7 @@ struct Shared {
     client: ObjectClient,
     prefix: OwnedPrefix,
     cache: Arc<TableCache>,
+    memory: MemoryAccount,
     history: History<ObjectClient>,
     jobs: Arc<JobService>,
     job_config: JobConfig,
@@ -101,6 +103,7 @@ impl CheckpointService {
         let default_ms = u64::try_from(config.history_retention.as_millis()).unwrap_or(u64::MAX);
         let segment_fetcher = SegmentFetcher::new(Arc::new(client.clone()), config.get_segment_cache_bytes());
         let shared = Arc::new(Shared {
+            memory: MemoryAccount::start(&config, cache.clone(), segment_fetcher.clone())?,
             history: History::new(client.clone(), cache.clone(), DEFAULT_STEP_BYTES)
                 .with_segment_fetcher(segment_fetcher.clone()),
             jobs: Arc::new(JobService::new(client.clone(), cache.clone(), segment_fetcher, config.get_tree_config())),
@@ -185,6 +188,11 @@ impl CheckpointService {
     /// Records the unsaved state as a share of its limit, which sets the pace of this node's jobs.
     pub fn record_backlog(&self, backlog_share: f64) {
         self.shared.client.pace.record_backlog(backlog_share);
+    }
+
+    /// Records the size of the memory layers, to which the caches and the jobs yield.
+    pub fn record_state_bytes(&self, byte_count: usize) {
+        self.shared.memory.record_state(byte_count);
     }
 
     /// Handles `Output::ReloadCheckpoint` without blocking.

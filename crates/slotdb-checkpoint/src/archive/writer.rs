@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use slotdb_format::ids::Position;
 use slotdb_format::log::{CommittedBatch, LogHead};
 use slotdb_lsm::compaction::Spawner;
+use slotdb_lsm::{JobMemory, ReservationKind};
 
 use super::reader::ArchiveReader;
 use super::scan::{ArchiveScan, BatchFilter};
@@ -42,6 +43,7 @@ pub struct ArchiveWriter {
     config: ArchiveConfig,
     store: Arc<dyn ArchiveStore>,
     spawner: Spawner,
+    job_memory: Arc<JobMemory>,
     first_id: u128,
     used_id_count: Arc<AtomicU64>,
 }
@@ -49,7 +51,12 @@ pub struct ArchiveWriter {
 impl ArchiveWriter {
     /// `first_id` is random. Objects are compressed on `spawner`.
     pub fn new(config: ArchiveConfig, store: Arc<dyn ArchiveStore>, spawner: Spawner, first_id: u128) -> Self {
-        Self { config, store, spawner, first_id, used_id_count: Arc::default() }
+        Self { config, store, spawner, job_memory: Arc::default(), first_id, used_id_count: Arc::default() }
+    }
+
+    /// Each object of [`Self::write_batches`] then waits for a reservation from `job_memory`.
+    pub(crate) fn with_job_memory(self, job_memory: Arc<JobMemory>) -> Self {
+        Self { job_memory, ..self }
     }
 
     /// Writes `batches`, which follow `start`. The objects of the returned spans are durable.
@@ -58,7 +65,12 @@ impl ArchiveWriter {
         let objects = Vec::from_iter(objects.map(|(start, batches)| (start, batches.to_vec())));
         let tasks = objects.into_iter().map(|(start, batches)| {
             let writer = self.clone();
-            let task = async move { writer.write_object(start, &batches).await };
+            let task = async move {
+                let byte_count = batches.iter().map(|batch| batch.get_byte_count() as u64).sum();
+                let memory = writer.job_memory.clone();
+                let _reservation = memory.reserve_bytes(ReservationKind::Output, start.position, byte_count).await;
+                writer.write_object(start, &batches).await
+            };
             self.spawner.spawn_with_handle(task).expect("a spawner accepts tasks as long as it exists")
         });
         stream::iter(tasks).buffered(MAX_CONCURRENT_UPLOADS).try_collect().await

@@ -53,6 +53,7 @@ impl JobWorker {
         segment_reader: Arc<dyn SegmentReader>,
         counters: Arc<JobCounters>,
     ) -> Self {
+        let archive_writer = archive_writer.with_job_memory(run_writer.get_job_memory().clone());
         Self { run_writer, archive_writer, segment_reader, counters, download_lock: Arc::default() }
     }
 
@@ -89,6 +90,7 @@ impl JobWorker {
         segments: &dyn SegmentReader,
     ) -> Result<JobOutput, StorageError> {
         let _running = RunningJob::start(&self.counters);
+        let _reservation = self.run_writer.reserve_flush(&job.batches).await;
         let download_guard = self.download_lock.lock().await;
         let batches = inline_batches(segments, &job.batches, ReadPriority::Background).await?;
         drop((download_guard, job.batches));

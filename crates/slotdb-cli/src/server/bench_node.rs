@@ -33,6 +33,9 @@ pub struct BenchNodeArgs {
     /// The size of a flush, of a table and of the resident filters, so that little data behaves as much does.
     #[arg(long, value_parser = clap::value_parser!(u32).range(64..))]
     job_bytes: Option<u32>,
+    /// Behave as on a machine with this much memory.
+    #[arg(long, value_name = "MIB")]
+    machine_memory_mib: Option<u32>,
     /// Add this to the wall clock.
     #[arg(long, default_value_t = 0, allow_negative_numbers = true)]
     clock_offset_ms: i64,
@@ -57,6 +60,10 @@ pub fn run_bench_node(args: BenchNodeArgs) -> anyhow::Result<()> {
         override_setting(&mut options.tuning.layer_age, args.layer_age_ms);
         override_setting(&mut options.storage.history_retention, args.history_retention_ms);
         options.storage.job_bytes = args.job_bytes;
+        override_setting(
+            &mut options.storage.machine_memory_bytes,
+            args.machine_memory_mib.map(|mib| u64::from(mib) << 20),
+        );
         let segment_policy = args.segments.map(|values| match values {
             SegmentValues::All => Some(SegmentPolicy::EVERY_VALUE),
             SegmentValues::Auto => Some(SegmentPolicy::default()),

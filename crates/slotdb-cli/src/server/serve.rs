@@ -81,6 +81,7 @@ pub fn run_node(
         ..NodeOptions::new(args.bucket.open_bucket()?)
     };
     options.storage.cache_directory = args.cache_directory;
+    options.storage.release_freed_memory = Some(|| mimalloc::collect(true));
     args.tuning.apply_to(&mut options);
     // As a rule of the parser, this would also refuse SLOTDB_NO_HTTP=0.
     anyhow::ensure!(!args.no_http || args.http_listen.is_none(), "--no-http cannot be used with --http-listen");

@@ -212,6 +212,11 @@ impl Node {
         self.ingress.client_thread_delay = delay;
     }
 
+    /// The size of the memory layers that no checkpoint covers.
+    pub fn get_memory_state_bytes(&self) -> usize {
+        self.replica.state.get_memory_bytes()
+    }
+
     /// The size of the values in segments that wait for a checkpoint.
     pub fn get_unflushed_bytes(&self) -> usize {
         self.replica.get_unflushed_bytes()

@@ -14,10 +14,12 @@ use super::TableRun;
 use super::output::{JobContext, RunOutput};
 use super::rows::{RowSource, get_value};
 use crate::table::{TableError, TableReader};
-use crate::{BaseReader, KeyRef};
+use crate::{BaseReader, KeyRef, ReservationKind};
 
-/// Tables that are being built or uploaded, which bounds a checkpoint's memory.
+/// Tables that are being built or uploaded, if the node has the memory.
 const PARALLELISM: usize = 16;
+/// The sorted references, the hashes, and the construction of the filter.
+const BUILDER_BYTES_PER_ROW: usize = 48;
 /// A partition's size then has a standard deviation of 4%.
 const SAMPLES_PER_PARTITION: u64 = 512;
 /// A [`KeyPrefix`] holds this many bytes of its key.
@@ -55,9 +57,17 @@ pub(super) async fn flush_rows(
     let tasks = (0..sources.len()).step_by(chunk_length).map(distribute_chunk).collect();
     let mut chunks = context.run_tasks(tasks, PARALLELISM).await?;
 
+    let source_bytes = sources.iter().map(|source| source.get_byte_count()).sum::<usize>() / partition_count;
     let start_partition = |index: usize| {
-        let parts = chunks.iter_mut().map(|partitions| std::mem::take(&mut partitions[index])).collect();
-        write_partition(context.clone(), sources.clone(), parts, parent.clone())
+        let parts: Vec<_> = chunks.iter_mut().map(|partitions| std::mem::take(&mut partitions[index])).collect();
+        let byte_count = source_bytes + parts.iter().map(Vec::len).sum::<usize>() * BUILDER_BYTES_PER_ROW;
+        let memory = context.cache.job_memory.clone();
+        let reserve = memory.reserve_bytes(ReservationKind::Output, context.head.position, byte_count as u64);
+        let write = write_partition(context.clone(), sources.clone(), parts, parent.clone());
+        async move {
+            let _reservation = reserve.await;
+            write.await
+        }
     };
     let tasks = (0..partition_count).map(start_partition).collect();
     Ok(context.run_tasks(tasks, PARALLELISM).await?.concat())

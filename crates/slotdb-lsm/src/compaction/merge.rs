@@ -13,9 +13,9 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 
 use super::output::{JobContext, RunOutput};
 use super::summary::has_pending_tombstone;
-use super::{KeySpan, Table, TableRun, to_key_ref};
-use crate::KeyRef;
+use super::{KeySpan, Table, TableRun, sum_table_bytes, to_key_ref};
 use crate::table::{CursorBlock, TableCursor, TableError, TableFormat, TableInfo};
+use crate::{KeyRef, ReservationKind};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Merge {
@@ -40,7 +40,17 @@ struct Input {
 }
 
 impl Merge {
+    /// A table that is uploaded, one that is built with its filter, and the responses of each input.
+    fn estimate_memory_bytes(&self, context: &JobContext) -> u64 {
+        let input_sizes = self.inputs.iter().map(|(_, tables)| sum_table_bytes(tables));
+        let read_bytes: u64 =
+            input_sizes.clone().map(|byte_count| byte_count.min(TableCursor::MAX_BUFFERED_BYTES)).sum();
+        read_bytes + (2 * input_sizes.sum::<u64>()).min(3 * context.config.table_bytes)
+    }
+
     pub async fn execute(self, context: Arc<JobContext>) -> Result<TableRun, TableError> {
+        let (memory, byte_count) = (context.cache.job_memory.clone(), self.estimate_memory_bytes(&context));
+        let _reservation = memory.reserve_bytes(ReservationKind::Merge, context.head.position, byte_count).await;
         let keeps_removals = !self.is_oldest && !is_planted(PlantedBug::DropRemovalAboveOlderRun);
         let input_times = self.inputs.iter().flat_map(|(_, tables)| tables).map(|(_, info)| info.summary.written_at);
         let written_at = input_times.min().filter(|_| !self.is_oldest).unwrap_or(context.head.time);

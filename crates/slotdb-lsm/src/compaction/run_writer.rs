@@ -5,7 +5,8 @@ use std::sync::atomic::AtomicU64;
 
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
-use slotdb_format::ids::CheckpointNumber;
+use slotdb_format::ids::{CheckpointNumber, Position};
+use slotdb_format::log::{CommittedBatch, Entries};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 
 use super::flush::flush_rows;
@@ -13,6 +14,10 @@ use super::merge::Merge;
 use super::output::{JobContext, TableIds};
 use super::{RowSource, Spawner, TableRun, TreeConfig, TreeHead};
 use crate::table::{Manifest, TableCache, TableError};
+use crate::{JobMemory, Reservation, ReservationKind};
+
+/// A row's location and hash slot in a layer, and the reference that is sorted.
+const FLUSH_BYTES_PER_ROW: usize = 64;
 
 /// Creates tables and never deletes any. Clones share the sequence of ids.
 #[derive(Clone)]
@@ -55,6 +60,23 @@ impl RunWriter {
 
     pub fn get_config(&self) -> &TreeConfig {
         &self.config
+    }
+
+    pub fn get_job_memory(&self) -> &Arc<JobMemory> {
+        &self.cache.job_memory
+    }
+
+    /// Reserves what a flush of `batches` holds until it ends: the copies of those with references, with their values inline,
+    /// and the index of their rows. Its tables have their own reservations.
+    pub fn reserve_flush(&self, batches: &[CommittedBatch]) -> impl Future<Output = Reservation> + use<> {
+        let count_bytes = |entries: &Entries| {
+            let copied_bytes = entries.get_memory_bytes() + entries.get_referenced_bytes();
+            usize::from(entries.has_references()) * copied_bytes
+                + entries.get_effect_locations().len() * FLUSH_BYTES_PER_ROW
+        };
+        let byte_count: usize = batches.iter().map(|committed| count_bytes(&committed.batch.entries)).sum();
+        let position = batches.first().map_or(Position(0), |first| first.batch.first_position);
+        self.cache.job_memory.clone().reserve_bytes(ReservationKind::Flush, position, byte_count as u64)
     }
 
     /// The spawners of flushes and of compactions.

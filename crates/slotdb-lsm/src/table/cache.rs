@@ -9,10 +9,11 @@ use slotdb_format::collections::HashMap;
 
 use super::open_table::OpenTable;
 use super::owners::{CacheNetwork, OwnerClient, RangeRequest, get_priority};
-use super::parts::PartCache;
+use super::parts::{PartCache, resize_cache};
 use super::warming::RecentReads;
 use super::written_tables::WrittenTables;
 use super::{Manifest, TableInfo, TableName, TableStore};
+use crate::JobMemory;
 use crate::base::DEFAULT_LOAD_PAGE_LIMIT;
 
 pub struct TableCache {
@@ -20,14 +21,18 @@ pub struct TableCache {
     pub(super) recent_reads: RecentReads,
     pub(super) open_tables: Mutex<HashMap<TableName, Weak<OpenTable>>>,
     pub(super) written_tables: Mutex<WrittenTables>,
+    /// For the flushes and merges that write tables through this cache.
+    pub job_memory: Arc<JobMemory>,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct CacheConfig {
-    /// For blocks, values, readahead, and the filters and indexes that are not resident.
+    /// For blocks, values, readahead, and the indexes that are not resident.
     pub capacity_bytes: u64,
     /// For filters and indexes, in addition.
     pub resident_metadata_bytes: u64,
+    /// For the filters that are not resident, in addition. No block evicts them.
+    pub filter_capacity_bytes: u64,
     /// The unit in which an owner caches the stored bytes of its tables.
     pub page_bytes: u64,
     /// How much the store keeps of what it has read, as on a disk.
@@ -36,11 +41,21 @@ pub struct CacheConfig {
     pub load_page_limit: usize,
 }
 
+/// The parts of a [`TableCache`] that can be evicted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CacheSizes {
+    /// Blocks, values, and the indexes that are not resident.
+    pub part_bytes: u64,
+    /// The filters that are not resident.
+    pub filter_bytes: u64,
+}
+
 impl CacheConfig {
     pub const fn new(capacity_bytes: u64) -> Self {
         Self {
             capacity_bytes,
             resident_metadata_bytes: 1 << 30,
+            filter_capacity_bytes: capacity_bytes / 2,
             page_bytes: 8 << 10,
             store_copy_bytes: 0,
             load_page_limit: DEFAULT_LOAD_PAGE_LIMIT,
@@ -59,6 +74,7 @@ impl TableCache {
             recent_reads: RecentReads::default(),
             open_tables: Mutex::default(),
             written_tables: Mutex::default(),
+            job_memory: Arc::default(),
         })
     }
 
@@ -75,7 +91,26 @@ impl TableCache {
 
     /// The size of all cached parts and of the resident metadata.
     pub fn get_memory_bytes(&self) -> u64 {
-        self.part_cache.parts.weight() + self.part_cache.metadata.resident_bytes.load(Relaxed)
+        let CacheSizes { part_bytes, filter_bytes } = self.get_used_sizes();
+        part_bytes + filter_bytes + self.get_resident_metadata_bytes()
+    }
+
+    pub fn get_resident_metadata_bytes(&self) -> u64 {
+        self.part_cache.metadata.resident_bytes.load(Relaxed)
+    }
+
+    pub fn get_used_sizes(&self) -> CacheSizes {
+        CacheSizes { part_bytes: self.part_cache.parts.weight(), filter_bytes: self.part_cache.filters.weight() }
+    }
+
+    pub fn get_capacities(&self) -> CacheSizes {
+        CacheSizes { part_bytes: self.part_cache.parts.capacity(), filter_bytes: self.part_cache.filters.capacity() }
+    }
+
+    /// Evicts what exceeds `capacities` before it returns.
+    pub fn set_capacities(&self, capacities: CacheSizes) {
+        resize_cache(&self.part_cache.parts, capacities.part_bytes);
+        resize_cache(&self.part_cache.filters, capacities.filter_bytes);
     }
 
     pub fn get_store(&self) -> &Arc<dyn TableStore> {

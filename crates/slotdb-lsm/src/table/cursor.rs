@@ -60,6 +60,8 @@ struct SequentialBytes {
 }
 
 impl TableCursor {
+    pub const MAX_BUFFERED_BYTES: u64 = (1 + LOOKAHEAD_REQUESTS as u64) * REQUEST_BYTES;
+
     /// `tables` are sorted and do not overlap. The range includes `start` and excludes `end`; `None` is no bound.
     pub fn new(
         store: Arc<dyn TableStore>,

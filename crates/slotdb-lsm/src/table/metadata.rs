@@ -1,7 +1,7 @@
 //! The filters and indexes of open tables, within a limit on their memory.
 //!
-//! Up to the limit they are *resident*: they stay with their table, and are read without a lock. The others are parts of
-//! the cache, and are evicted as blocks are. While all fit the limit, one request loads a table's filter and its index.
+//! Up to the limit they are *resident*: they stay with their table, and are read without a lock. Other filters have
+//! a cache of their own, and other indexes are evicted as blocks are. While all fit the limit, one request loads a table's filter and its index.
 //! Otherwise only filters become resident, and each is loaded only where lookups need it.
 
 use std::borrow::Cow;
@@ -16,7 +16,7 @@ use slotdb_format::ids::KeyspaceId;
 use super::filter::TableFilter;
 use super::index::TableIndex;
 use super::open_table::{OpenTable, PartLocation, slice_extent};
-use super::parts::Part;
+use super::parts::{Part, PartKey};
 use super::{ReadPriority, TableError, TableInfo};
 use crate::KeyHash;
 
@@ -83,8 +83,12 @@ impl OpenTable {
 
     #[inline]
     pub fn get_filter(&self) -> Option<MetadataRef<'_, TableFilter>> {
-        let get_cached = || Some(Cow::Owned(self.get_cached_part(self.info.filter)?.into_filter()));
+        let get_cached = || Some(Cow::Owned(self.cache.filters.get(&self.get_filter_key())?.into_filter()));
         self.resident.filter.get().map(Cow::Borrowed).or_else(get_cached)
+    }
+
+    pub(super) fn get_filter_key(&self) -> PartKey {
+        (self.name, self.info.filter.offset)
     }
 
     #[inline]
@@ -122,16 +126,17 @@ impl OpenTable {
         keyspace: KeyspaceId,
         key: &[u8],
         hash: KeyHash,
+        priority: ReadPriority,
     ) -> Result<Option<PartLocation>, TableError> {
         let futile_bytes = self.resident.futile_lookup_count.load(Relaxed) * BLOCK_REQUEST_BYTES;
         let filter = match self.cache.metadata.has_room_for_all() || futile_bytes >= self.info.filter.length {
-            true => Some(self.load_filter(ReadPriority::Bulk).await?),
+            true => Some(self.load_filter(priority).await?),
             false => self.get_filter(),
         };
         if filter.is_some_and(|filter| !filter.may_contain(keyspace, key, hash)) {
             return Ok(None);
         }
-        let index = self.load_index(ReadPriority::Bulk).await?;
+        let index = self.load_index(priority).await?;
         Ok(Some(index.locate_block(index.find_block(keyspace, key))))
     }
 
@@ -159,27 +164,26 @@ impl OpenTable {
     /// Decodes and keeps `stored`, unless another reader of the same response has done so.
     fn keep_metadata(&self, extent: Extent, stored: &[u8], has_room_for_all: bool) -> Result<Part, DecodeError> {
         let (budget, resident) = (&self.cache.metadata, &self.resident);
-        let (part, is_resident) = if extent == self.info.filter {
+        if extent == self.info.filter {
             if let Some(filter) = self.get_filter() {
                 return Ok(Part::Filter(filter.into_owned()));
             }
             resident.futile_lookup_count.store(0, Relaxed);
             let filter = Arc::new(TableFilter::decode(&self.info, stored)?);
-            let is_resident = budget.make_resident(&resident.filter, &filter, filter.get_memory_bytes());
-            (Part::Filter(filter), is_resident)
+            if !budget.make_resident(&resident.filter, &filter, filter.get_memory_bytes()) {
+                self.cache.filters.insert(self.get_filter_key(), Part::Filter(filter.clone()));
+            }
+            Ok(Part::Filter(filter))
         } else {
             if let Some(index) = self.get_index() {
                 return Ok(Part::Index(index.into_owned()));
             }
             let index = Arc::new(TableIndex::decode(&self.info, stored)?);
-            let is_resident =
-                has_room_for_all && budget.make_resident(&resident.index, &index, index.get_memory_bytes());
-            (Part::Index(index), is_resident)
-        };
-        if !is_resident {
-            self.insert_part(extent.offset, part.clone());
+            if !has_room_for_all || !budget.make_resident(&resident.index, &index, index.get_memory_bytes()) {
+                self.insert_part(extent.offset, Part::Index(index.clone()));
+            }
+            Ok(Part::Index(index))
         }
-        Ok(part)
     }
 }
 

@@ -38,7 +38,7 @@ mod written_tables;
 use slotdb_format::section;
 
 pub use builder::{DEFAULT_BLOCK_BYTES, TableBuilder};
-pub use cache::{CacheConfig, TableCache};
+pub use cache::{CacheConfig, CacheSizes, TableCache};
 pub use cursor::{CursorBlock, TableCursor};
 pub use info::{Sample, TABLE_DIRECTORY, TableFormat, TableInfo, TableName, TableSummary};
 pub use manifest::Manifest;

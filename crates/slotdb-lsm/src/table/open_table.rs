@@ -165,6 +165,7 @@ impl Drop for OpenTable {
     fn drop(&mut self) {
         self.cache.metadata.remove_table(&self.info, &self.resident);
         self.cache.table_bytes.fetch_sub(self.info.byte_count, Relaxed);
+        self.cache.filters.remove(&self.get_filter_key());
         self.cache.readahead.remove_table(self.name);
         self.cache.store.release_copy(self.name);
         for offset in self.cached_offsets.get_mut().drain() {

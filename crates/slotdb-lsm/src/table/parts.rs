@@ -26,10 +26,17 @@ const MIN_SHARD_BYTES: u64 = 16 << 20;
 const MAX_SHARD_COUNT: u64 = 64;
 const TYPICAL_ENTRY_BYTES: u64 = 16 << 10;
 /// The rest holds entries that have been read once.
-const HOT_FRACTION: f64 = 0.9;
+const HOT_FRACTION: f64 = 29.0 / 32.0;
+/// A resized cache derives its hot fraction from its rounded sizes. With multiples of this, the fraction stays exact.
+const CAPACITY_STEP_BYTES: u64 = 32 * MAX_SHARD_COUNT;
+/// A filter takes up to about 10 MB, and the capacity for filters changes tenfold.
+const MAX_FILTER_SHARD_COUNT: u64 = 4;
+const TYPICAL_FILTER_BYTES: u64 = 256 << 10;
 
 /// A table and the offset of a part in it.
 pub type PartKey = (TableName, u64);
+
+type EvictingCache = Cache<PartKey, Part, ByteWeighter, FixedState>;
 
 #[derive(Clone)]
 pub enum Part {
@@ -42,7 +49,9 @@ pub enum Part {
 
 pub struct PartCache {
     pub store: Arc<dyn TableStore>,
-    pub parts: Cache<PartKey, Part, ByteWeighter, FixedState>,
+    pub parts: EvictingCache,
+    /// Apart from `parts`, since each missing filter causes reads of blocks, which would evict further filters.
+    pub filters: EvictingCache,
     pub readahead: Readahead,
     pub metadata: MetadataBudget,
     pub config: CacheConfig,
@@ -70,20 +79,24 @@ impl Tiers {
 
 impl PartCache {
     pub fn new(store: Arc<dyn TableStore>, config: CacheConfig) -> Self {
-        let CacheConfig { capacity_bytes, resident_metadata_bytes, .. } = config;
+        let CacheConfig { capacity_bytes, resident_metadata_bytes, filter_capacity_bytes, .. } = config;
         let readahead = Readahead::new(capacity_bytes / 8);
-        let part_bytes = capacity_bytes - capacity_bytes / 8;
-        let options = OptionsBuilder::new()
-            .shards(1 << (part_bytes / MIN_SHARD_BYTES).clamp(1, MAX_SHARD_COUNT).ilog2())
-            .estimated_items_capacity((part_bytes / TYPICAL_ENTRY_BYTES).max(1) as usize)
-            .weight_capacity(part_bytes)
-            .hot_allocation(HOT_FRACTION)
-            .build()
-            .expect("the capacity is set");
-        let parts = Cache::with_options(options, ByteWeighter, FixedState::default(), DefaultLifecycle::default());
+        let parts = create_cache(capacity_bytes - capacity_bytes / 8, MAX_SHARD_COUNT, TYPICAL_ENTRY_BYTES);
+        let filters = create_cache(filter_capacity_bytes, MAX_FILTER_SHARD_COUNT, TYPICAL_FILTER_BYTES);
         let (metadata, (owner_client, table_bytes, fill_token, write_credit_bytes)) =
             (MetadataBudget::new(resident_metadata_bytes), Default::default());
-        Self { store, parts, readahead, metadata, config, owner_client, table_bytes, fill_token, write_credit_bytes }
+        Self {
+            store,
+            parts,
+            filters,
+            readahead,
+            metadata,
+            config,
+            owner_client,
+            table_bytes,
+            fill_token,
+            write_credit_bytes,
+        }
     }
 
     /// Whole tables take up to three quarters of a tier. If not all fit, the larger tier gets as many as do, so the hit
@@ -98,6 +111,24 @@ impl PartCache {
             is_in_memory: if store_bytes > memory_bytes { share_bytes } else { rank_bytes } < memory_bytes,
             is_in_store: rank_bytes < store_bytes,
         }
+    }
+}
+
+fn create_cache(capacity_bytes: u64, max_shard_count: u64, typical_entry_bytes: u64) -> EvictingCache {
+    let options = OptionsBuilder::new()
+        .shards(1 << (capacity_bytes / MIN_SHARD_BYTES).clamp(1, max_shard_count).ilog2())
+        .estimated_items_capacity((capacity_bytes / typical_entry_bytes).max(1) as usize)
+        .weight_capacity(capacity_bytes)
+        .hot_allocation(HOT_FRACTION)
+        .build()
+        .expect("the capacity is set");
+    Cache::with_options(options, ByteWeighter, FixedState::default(), DefaultLifecycle::default())
+}
+
+pub fn resize_cache(cache: &EvictingCache, capacity_bytes: u64) {
+    let capacity_bytes = (capacity_bytes / CAPACITY_STEP_BYTES).max(1) * CAPACITY_STEP_BYTES;
+    if capacity_bytes != cache.capacity() {
+        cache.set_capacity(capacity_bytes);
     }
 }
 

@@ -136,10 +136,12 @@ impl TableReader {
         &self,
         key: &StateKey,
         hash: KeyHash,
+        priority: ReadPriority,
     ) -> Result<impl Iterator<Item = (&OpenTable, PartLocation)> + use<'_>, TableError> {
         let mut tables = self.find_tables(key);
         tables.retain(|table| !table.excludes_key(key.keyspace, &key.key, hash));
-        let locations = try_join_all(tables.iter().map(|table| table.locate_key(key.keyspace, &key.key, hash))).await?;
+        let locations =
+            try_join_all(tables.iter().map(|table| table.locate_key(key.keyspace, &key.key, hash, priority))).await?;
         Ok(tables.into_iter().zip(locations).filter_map(|(table, location)| Some((table, location?))))
     }
 
@@ -151,7 +153,7 @@ impl TableReader {
     ) -> Result<Option<FoundEntry<'_>>, TableError> {
         let StateKey { keyspace, ref key } = *state_key;
         let hash = KeyHash::new(keyspace, key);
-        for (table, location) in self.locate_candidates(state_key, hash).await? {
+        for (table, location) in self.locate_candidates(state_key, hash, priority).await? {
             let block = table.load_part(location, priority).await?.into_block();
             if let Some(index) = block.find_entry(keyspace, key) {
                 self.cache.recent_reads.record_key(keyspace, key, hash, depth);
@@ -169,7 +171,7 @@ impl TableReader {
             let key = keys[key_count];
             // The newest table that may have the key almost always does.
             if let Some((table, location)) =
-                self.locate_candidates(key, KeyHash::new(key.keyspace, &key.key)).await?.next()
+                self.locate_candidates(key, KeyHash::new(key.keyspace, &key.key), ReadPriority::Bulk).await?.next()
             {
                 let (_, locations) = blocks_by_table.entry(table.name).or_insert((table, Vec::<PartLocation>::new()));
                 if locations.last().is_none_or(|last| last.extent != location.extent) {

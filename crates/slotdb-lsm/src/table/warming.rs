@@ -209,7 +209,7 @@ fn select_filtered_tables<'a>(
     scanned_keyspaces: &[KeyspaceId],
 ) -> Vec<&'a OpenTable> {
     let has_room_for_all = cache.metadata.has_room_for_all();
-    let mut remaining_bytes = cache.metadata.max_resident_bytes.saturating_add(cache.parts.capacity() / 2);
+    let mut remaining_bytes = cache.metadata.max_resident_bytes.saturating_add(cache.filters.capacity());
     let tables = runs.iter().flat_map(|run| &run.tables).map(|table| &**table).filter(|OpenTable { info, .. }| {
         let keyspace = info.first_key.keyspace;
         has_room_for_all || keyspace != info.last_key.keyspace || !scanned_keyspaces.contains(&keyspace)

@@ -67,6 +67,7 @@ impl Outputs {
         // First, so that the view has the position of every verdict and shares no released memory.
         self.context.reads.publish_view(node.get_read_view());
         self.checkpoints.service.record_position(node.get_log_head().position);
+        self.checkpoints.service.record_state_bytes(node.get_memory_state_bytes());
         self.checkpoints.service.record_backlog(node.get_backlog_share());
         let (mut reads, mut store_requests) = (Vec::new(), Vec::new());
         while let Some(output) = node.poll_output() {

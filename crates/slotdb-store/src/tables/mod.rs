@@ -19,7 +19,8 @@ use crate::{ObjectClient, StorageConfig};
 
 pub fn create_table_cache(client: ObjectClient, config: &StorageConfig) -> Arc<TableCache> {
     let mut cache_config = CacheConfig::new(config.cache_bytes);
-    cache_config.resident_metadata_bytes = config.job_bytes.map_or(cache_config.resident_metadata_bytes, u64::from);
+    cache_config.resident_metadata_bytes =
+        config.job_bytes.map_or(config.get_memory_budget().get_max_metadata_bytes(), u64::from);
     let store: Arc<dyn TableStore> = match &config.cache_directory {
         Some(directory) => match DiskCache::open(client.clone(), directory, config.disk_cache_bytes) {
             Ok(disk_cache) => {

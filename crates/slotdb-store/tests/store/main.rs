@@ -9,5 +9,6 @@ mod jobs;
 mod large_replays;
 mod large_scans;
 mod late_watches;
+mod memory;
 mod protocol;
 mod user_text;

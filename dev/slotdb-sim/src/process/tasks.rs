@@ -91,6 +91,7 @@ impl Tasks {
     pub fn new(settings: EngineSettings, retention: Retention, has_zones: bool, first_table_id: u128) -> Self {
         let (bucket, engine_tasks) = (BucketClient::default(), Arc::new(TaskQueue::default()));
         let cache = TableCache::with_config(Arc::new(bucket.clone()), settings.get_cache_config());
+        cache.job_memory.set_limit(settings.cache_bytes);
         let spawners = [engine_tasks.clone() as _, engine_tasks.clone() as _];
         let run_writer = RunWriter::new(settings.tree, cache.clone(), spawners, first_table_id);
         let archive_writer =
