@@ -3,6 +3,8 @@
 //!
 //! Invariant: a cached page has every row of its `covered` range that is live at its `position`, and no other.
 
+use std::cmp::Ordering;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -19,6 +21,7 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::EncodedPage;
 
+use crate::prefetch::prefetch_all_bytes;
 use crate::run::{get_remaining_range, get_successor};
 use crate::{Layer, ScanRequest};
 
@@ -27,12 +30,14 @@ const SHARD_COUNT: usize = 16;
 const TYPICAL_PAGE_BYTES: u64 = 16 << 10;
 /// A larger page is not cached.
 const MAX_CACHED_BYTES: usize = 64 << 10;
-/// A page may grow by half, and by this much more.
+/// A page with its surplus rows may grow by half, and by this much more.
 const MIN_GROWTH_BYTES: usize = 1 << 10;
 /// A page keeps one row for this many of its limit beyond that limit, so that a later removal needs no scan.
 const SURPLUS_DIVISOR: usize = 4;
 /// Room for the header and the remaining range of a response.
 const RESPONSE_FRAMING_BYTES: usize = 128;
+/// The lengths, tags, version and expiry of an encoded row.
+const MAX_ROW_FRAMING_BYTES: usize = 28;
 
 pub struct PageCache {
     pages: Cache<ScanRequest, CacheEntry, EntryWeighter, FixedState>,
@@ -98,6 +103,10 @@ impl PageCache {
         }
         let is_current = page.apply_changes(request, layers, position).is_some();
         let result = is_current.then(|| page.read_rows(request, time)).flatten();
+        if page.get_memory_bytes() > max_bytes {
+            page.bytes.shrink_to_fit();
+            page.rows.shrink_to_fit();
+        }
         if result.is_none() || page.get_memory_bytes() > max_bytes {
             // Another thread may hold the entry, and a part of the changes may be missing.
             page.position = Position(u64::MAX);
@@ -117,7 +126,8 @@ impl PageCache {
         let [start, end] = [&request.range.start, &request.range.end].map(|bound| Bytes::copy_from_slice(bound));
         let request = ScanRequest { range: KeyRange { start, end }, ..*request };
         let page = CachedPage::new(&request, (position, time), page);
-        let max_bytes = page.get_memory_bytes() / 2 * 3 + MIN_GROWTH_BYTES;
+        let max_bytes =
+            (page.get_memory_bytes() + page.get_memory_bytes() / SURPLUS_DIVISOR) / 2 * 3 + MIN_GROWTH_BYTES;
         self.pages.insert(request.clone(), CacheEntry { page: Arc::new(Mutex::new(page)), max_bytes });
         if position.0 < self.min_position.load(SeqCst) {
             self.pages.remove(&request);
@@ -141,14 +151,13 @@ impl Weighter<ScanRequest, CacheEntry> for EntryWeighter {
 
 impl CachedPage {
     fn new(request: &ScanRequest, (position, time): (Position, Timestamp), page: &EncodedPage) -> Self {
-        let add_surplus = |count: usize| count + count / SURPLUS_DIVISOR;
         let mut cached = Self {
             position,
             time,
             is_reverse: request.is_reverse,
             covered: request.range.clone(),
-            bytes: Vec::with_capacity(add_surplus(page.get_size_bytes())),
-            rows: Vec::with_capacity(add_surplus(page.get_row_count())),
+            bytes: Vec::with_capacity(page.get_size_bytes()),
+            rows: Vec::with_capacity(page.get_row_count()),
         };
         let mut rest = page.get_encoded_rows();
         cached.bytes.extend_from_slice(rest);
@@ -168,24 +177,12 @@ impl CachedPage {
     fn apply_changes(&mut self, request: &ScanRequest, layers: &[Arc<Layer>], position: Position) -> Option<()> {
         let oldest_index = layers.iter().position(|layer| layer.start_position <= self.position)?;
         let skipped_count = usize::from(oldest_index > 0 && is_planted(PlantedBug::CachedPageSkipsSealedLayer));
-        let mut encoded = Vec::new();
         for layer in layers[..=oldest_index].iter().rev().skip(skipped_count) {
-            for (key, record) in layer.list_changes(request.keyspace, &self.covered, self.position, position)? {
-                let visible_until = record.get_visible_until();
-                encoded.clear();
-                if visible_until > Timestamp(0) {
-                    let byte_count = self.bytes.len() + record.get_header()?.value_bytes?;
-                    (byte_count <= 2 * MAX_CACHED_BYTES && !record.is_lost()).then_some(())?;
-                    encoded = append_value(&(BorrowedBytes(key), record), encoded);
-                }
-                let compare_key = |row: &RowLocation| match self.is_reverse {
-                    true => key.cmp(self.get_key(row)),
-                    false => self.get_key(row).cmp(key),
-                };
-                let found = self.rows.binary_search_by(compare_key);
-                let (Ok(index) | Err(index)) = found;
-                self.replace_rows(index..index + usize::from(found.is_ok()), &encoded, visible_until);
+            let mut changes = layer.list_changes(request.keyspace, &self.covered, self.position, position)?;
+            if self.is_reverse {
+                changes.reverse();
             }
+            self.merge_changes(&changes)?;
         }
         self.position = position;
         Some(())
@@ -194,11 +191,7 @@ impl CachedPage {
     /// `None` if too few rows are left.
     fn read_rows(&mut self, request: &ScanRequest, time: Timestamp) -> Option<EncodedPage> {
         self.time = time;
-        let is_expired = |row: &RowLocation| row.visible_until <= time;
-        while let Some(start) = self.rows.iter().position(is_expired) {
-            let expired_count = self.rows[start..].iter().take_while(|row| is_expired(row)).count();
-            self.replace_rows(start..start + expired_count, &[], time);
-        }
+        self.remove_expired_rows();
         let max_row_count = request.limit.saturating_add(request.limit / SURPLUS_DIVISOR);
         if self.rows.len() > max_row_count {
             self.truncate_rows(max_row_count);
@@ -220,22 +213,68 @@ impl CachedPage {
         Some(page)
     }
 
-    /// Replaces the rows at `indexes` with the one row `encoded`, or with none if that is empty.
-    fn replace_rows(&mut self, indexes: std::ops::Range<usize>, encoded: &[u8], visible_until: Timestamp) {
-        let (start, end, old_length) = (self.get_offset(indexes.start), self.get_offset(indexes.end), self.bytes.len());
-        let (new_end, new_length) = (start + encoded.len(), old_length - (end - start) + encoded.len());
-        if new_length > self.bytes.capacity() {
-            self.bytes.reserve_exact(new_length + new_length / 8 - old_length);
+    /// Copies the page once, however many `changes` there are. They are in scan order.
+    fn merge_changes(&mut self, changes: &[(&[u8], RecordRef<'_>)]) -> Option<()> {
+        if changes.is_empty() {
+            return Some(());
         }
-        self.bytes.resize(old_length.max(new_length), 0);
-        self.bytes.copy_within(end..old_length, new_end);
-        self.bytes[start..new_end].copy_from_slice(encoded);
-        self.bytes.truncate(new_length);
-        self.rows[indexes.end..].iter_mut().for_each(|row| row.offset = row.offset - end + new_end);
-        if self.rows.len() == self.rows.capacity() {
-            self.rows.reserve_exact(1 + self.rows.len() / 8);
+        let (mut added_bytes, mut added_count) = (0, 0);
+        for (key, record) in changes.iter().filter(|(_, record)| record.get_visible_until() > Timestamp(0)) {
+            (!record.is_lost()).then_some(())?;
+            added_bytes += key.len() + record.get_header()?.value_bytes? + MAX_ROW_FRAMING_BYTES;
+            added_count += 1;
         }
-        self.rows.splice(indexes, (!encoded.is_empty()).then_some(RowLocation { offset: start, visible_until }));
+        (self.bytes.len() + added_bytes <= 2 * MAX_CACHED_BYTES).then_some(())?;
+        prefetch_all_bytes(&self.bytes);
+        let mut bytes = Vec::with_capacity(self.bytes.len() + added_bytes);
+        let (mut rows, mut next_index) = (Vec::with_capacity(self.rows.len() + added_count), 0);
+        for &(key, record) in changes {
+            let compare_key = |row: &RowLocation| match self.is_reverse {
+                true => key.cmp(self.get_key(row)),
+                false => self.get_key(row).cmp(key),
+            };
+            // Changes often have adjacent keys.
+            let found = match self.rows.get(next_index).map(compare_key) {
+                Some(Ordering::Less) => self.rows[next_index..].binary_search_by(compare_key),
+                Some(Ordering::Equal) => Ok(0),
+                Some(Ordering::Greater) | None => Err(0),
+            };
+            let (Ok(unchanged_count) | Err(unchanged_count)) = found;
+            self.copy_rows(next_index..next_index + unchanged_count, &mut bytes, &mut rows);
+            next_index += unchanged_count + usize::from(found.is_ok());
+            let visible_until = record.get_visible_until();
+            if visible_until > Timestamp(0) {
+                rows.push(RowLocation { offset: bytes.len(), visible_until });
+                bytes = append_value(&(BorrowedBytes(key), record), bytes);
+            }
+        }
+        self.copy_rows(next_index..self.rows.len(), &mut bytes, &mut rows);
+        (self.bytes, self.rows) = (bytes, rows);
+        Some(())
+    }
+
+    /// Appends the rows at `indexes` to `bytes`, and their locations there to `rows`.
+    fn copy_rows(&self, indexes: Range<usize>, bytes: &mut Vec<u8>, rows: &mut Vec<RowLocation>) {
+        let (start, end, new_start) = (self.get_offset(indexes.start), self.get_offset(indexes.end), bytes.len());
+        bytes.extend_from_slice(&self.bytes[start..end]);
+        rows.extend(
+            self.rows[indexes].iter().map(|row| RowLocation { offset: row.offset - start + new_start, ..*row }),
+        );
+    }
+
+    fn remove_expired_rows(&mut self) {
+        let time = self.time;
+        let is_expired = |row: &RowLocation| row.visible_until <= time;
+        if !self.rows.iter().any(is_expired) {
+            return;
+        }
+        let (mut bytes, mut rows) = (Vec::with_capacity(self.bytes.len()), Vec::with_capacity(self.rows.len()));
+        let mut start = 0;
+        for visible_rows in self.rows.split(is_expired) {
+            self.copy_rows(start..start + visible_rows.len(), &mut bytes, &mut rows);
+            start += visible_rows.len() + 1;
+        }
+        (self.bytes, self.rows) = (bytes, rows);
     }
 
     /// Keeps the first `row_count` rows, which is at least 1. The covered range ends with the last of them.

@@ -24,12 +24,12 @@ use self::hash_index::{EmptyIndex, HashIndex};
 use self::ranges::KeyOrders;
 pub use self::ranges::Unsorted;
 use self::rows::{BatchSpan, Row, RowId, Rows};
+use crate::prefetch::prefetch_all_bytes;
 
 /// Keys whose cache misses overlap. Their buckets fit in the first-level cache.
 const KEYS_PER_GROUP: usize = 128;
 /// A row is prefetched up to this offset.
 const TYPICAL_KEY_BYTES: usize = 24;
-const CACHE_LINE_BYTES: usize = 64;
 /// The processor prefetches the rest of a longer row itself.
 const MAX_PREFETCH_BYTES: usize = 1024;
 /// Bounds on the capacity of one hash index.
@@ -274,8 +274,7 @@ impl LayerBatch {
     #[inline]
     pub fn prefetch_row(&self, index: usize) {
         let bytes = self.get_row_bytes(index);
-        let bytes = &bytes[..bytes.len().min(MAX_PREFETCH_BYTES)];
-        black_box(bytes.iter().step_by(CACHE_LINE_BYTES).chain(bytes.last()).fold(0, |sum, byte| sum ^ byte));
+        prefetch_all_bytes(&bytes[..bytes.len().min(MAX_PREFETCH_BYTES)]);
     }
 
     /// The row's version and its effect.

@@ -15,7 +15,7 @@ use super::prefix_list::PrefixList;
 use super::rows::RowId;
 
 /// A leaf has a bit for each key.
-const MAX_LEAF_KEYS: usize = u64::BITS as usize;
+pub(super) const MAX_LEAF_KEYS: usize = u64::BITS as usize;
 const PREFIX_BYTES: usize = 24;
 
 #[derive(Default)]
@@ -153,6 +153,13 @@ impl Leaf {
         let find_index = |bound: &TreeKey| self.keys.partition_point(|(key, _)| key < bound);
         let indexes = range.map_or(0..self.keys.len(), |range| find_index(&range.start)..find_index(&range.end));
         self.keys[indexes].iter().map(|(_, id)| *id)
+    }
+
+    /// Those of [`Self::iter_ids`] from `first_id` on. It reads the keys in memory order, without a search.
+    pub fn iter_ids_from(&self, first_id: RowId, range: &TreeRange) -> impl Iterator<Item = RowId> {
+        let is_selected =
+            move |(key, id): &&(TreeKey, RowId)| *id >= first_id && (&range.start..&range.end).contains(&key);
+        self.keys.iter().filter(is_selected).map(|(_, id)| *id)
     }
 }
 

@@ -4,6 +4,7 @@
 //! written and read by key is never sorted, nor is one with only a few narrow scans. A call that cannot finish in bounded time returns [`Unsorted`].
 
 use std::collections::BTreeMap;
+use std::hint::black_box;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -14,7 +15,7 @@ use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::model::KeyRange;
 
 use super::Layer;
-use super::order::{KeyOrder, Leaf, TreeKey, TreeRange};
+use super::order::{KeyOrder, Leaf, MAX_LEAF_KEYS, TreeKey, TreeRange};
 use super::rows::{Row, RowId};
 use crate::prefetch::prefetch_bytes;
 use crate::{Run, ScanRequest, yield_once};
@@ -37,6 +38,8 @@ const MAX_UNSORTED_ROWS: usize = 16_384;
 /// A leaf with more key and value bytes caches no block, and a block built for one scan ends past
 /// this size. Cached blocks add at most one copy of the scanned rows to the layer's size.
 const MAX_BLOCK_BYTES: usize = 64 << 10;
+/// A row is prefetched up to this offset, which covers a short key and value.
+const SMALL_ROW_BYTES: usize = 56;
 
 #[derive(Default)]
 pub(super) struct KeyOrders {
@@ -143,7 +146,7 @@ impl Layer {
         let leaves = order.filter(|order| order.last_id >= first_id).map(|order| order.iter_leaves(&tree_range));
         let mut newer_leaves =
             leaves.into_iter().flatten().inspect(|_| *step_count += 1).filter(|leaf| leaf.last_id >= first_id);
-        if let Some(id) = newer_leaves.find_map(|leaf| leaf.iter_ids(Some(&tree_range)).find(|id| *id >= first_id)) {
+        if let Some(id) = newer_leaves.find_map(|leaf| leaf.iter_ids_from(first_id, &tree_range).next()) {
             return Ok(Some(Bytes::copy_from_slice(self.rows.get(id).get_key())));
         }
         let assigned = order.into_iter().flat_map(|order| order.iter_unsorted(first_id)).map(|id| self.rows.get(id));
@@ -155,8 +158,8 @@ impl Layer {
         }
     }
 
-    /// The state at `position` of each key in `range` that was written after `after` and by then. `None` if finding
-    /// them costs about as much as a scan, or if a value is in a segment.
+    /// The state at `position` of each key in `range` that was written after `after` and by then, in key order. `None` if
+    /// finding them costs about as much as a scan, or if a value is in a segment.
     pub fn list_changes(
         &self,
         keyspace: KeyspaceId,
@@ -171,14 +174,28 @@ impl Layer {
         let orders = (0..MAX_SCAN_STEPS).find_map(|_| self.lock_sorted(keyspace, end_id).ok())?;
         let order = orders.keyspaces.get(&keyspace).filter(|order| order.last_id >= first_id);
         let mut leaves = order.into_iter().flat_map(|order| order.iter_leaves(&range));
-        for leaf in leaves.by_ref().take(LEAVES_PER_LOCK).filter(|leaf| leaf.last_id >= first_id) {
-            let ids = leaf.iter_ids(Some(&range)).filter(|id| *id >= first_id);
-            let rows = ids.filter_map(|id| self.rows.find_version(self.rows.get(id), position));
-            for (_, key, record) in rows.filter(|row| row.id >= first_id).map(Row::to_parts) {
-                changes.push((key, record.ok().filter(|_| changes.len() < MAX_LISTED_CHANGES)?));
-            }
+        let newer_leaves = leaves.by_ref().take(LEAVES_PER_LOCK).filter(|leaf| leaf.last_id >= first_id);
+        let rows = self.prefetch_rows(newer_leaves.flat_map(|leaf| leaf.iter_ids_from(first_id, &range)));
+        leaves.next().is_none().then_some(())?;
+        drop(leaves);
+        drop(orders);
+        changes.reserve(rows.len());
+        let versions = rows.into_iter().filter_map(|row| self.rows.find_version(row, position));
+        for (_, key, record) in versions.filter(|row| row.id >= first_id).map(Row::to_parts) {
+            changes.push((key, record.ok().filter(|_| changes.len() < MAX_LISTED_CHANGES)?));
         }
-        leaves.next().is_none().then_some(changes)
+        Some(changes)
+    }
+
+    /// Each loop has independent loads, so the cache misses of all rows overlap.
+    fn prefetch_rows(&self, ids: impl Iterator<Item = RowId>) -> Vec<Row<'_>> {
+        let mut rows = Vec::with_capacity(MAX_LEAF_KEYS);
+        ids.for_each(|id| rows.push(self.rows.get(id)));
+        rows.iter().for_each(|row| _ = black_box(row.get_keyspace()));
+        for bytes in rows.iter().map(|row| row.get_bytes()) {
+            prefetch_bytes(&bytes[..bytes.len().min(SMALL_ROW_BYTES)]);
+        }
+        rows
     }
 
     /// The newest row below `end_id` of each key in `request.range`, in key order. `None` if the keyspace must be sorted.
@@ -192,8 +209,7 @@ impl Layer {
         }
         let (key_count, listed_count) = (order.count_unsorted_below(end_id), order.prefixes.get_key_count());
         let indexes = listed_count..key_count.min(listed_count + LISTED_KEYS_PER_STEP);
-        let rows: Vec<_> = indexes.map(|index| self.rows.get(order.get_unsorted(index))).collect();
-        rows.iter().for_each(|row| prefetch_bytes(&row.get_bytes()[..1]));
+        let rows = self.prefetch_rows(indexes.map(|index| order.get_unsorted(index)));
         let previous_bytes = order.prefixes.get_memory_bytes();
         rows.iter().for_each(|row| order.prefixes.append_key(row.get_key()));
         self.memory_bytes.fetch_add(order.prefixes.get_memory_bytes() - previous_bytes, Relaxed);
@@ -246,9 +262,7 @@ impl Layer {
         self.assign_rows(orders);
         if let Some(order) = orders.keyspaces.get_mut(&keyspace) {
             let ids = std::iter::from_fn(|| order.take_unsorted_below(end_id)).take(SORTED_KEYS_PER_STEP);
-            let rows: Vec<_> = ids.map(|id| self.rows.get(id)).collect();
-            rows.iter().for_each(|row| prefetch_bytes(&row.get_bytes()[..1]));
-            for row in rows {
+            for row in self.prefetch_rows(ids) {
                 let (_, key, record) = row.to_parts();
                 let change = order.sort_key(TreeKey::new(key), row.id, matches!(record, Ok(RecordRef::Removed)));
                 (added_bytes, freed_bytes) = (added_bytes + change.added_bytes, freed_bytes + change.freed_bytes);
@@ -261,7 +275,7 @@ impl Layer {
     /// The newest sorted row of each of the leaf's keys. `None` if they are too large to cache.
     fn get_leaf_block(&self, leaf: &Leaf) -> Option<Arc<RowBlock>> {
         let build_cached_block = || {
-            let rows: Vec<_> = leaf.iter_ids(None).map(|id| self.rows.get(id)).collect();
+            let rows = self.prefetch_rows(leaf.iter_ids(None));
             let payload_bytes = rows.iter().map(|row| row.get_effect().get_payload_bytes()).sum();
             let block = (payload_bytes <= MAX_BLOCK_BYTES).then(|| build_block(&rows, payload_bytes))?;
             self.memory_bytes.fetch_add(block.get_memory_bytes(), Relaxed);
