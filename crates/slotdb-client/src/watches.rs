@@ -5,6 +5,7 @@
 //! An open watch never moves to another connection. It is interrupted, and its caller starts another.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{ConnectionId, Position, RequestId};
@@ -18,6 +19,8 @@ use super::{Client, ClientOutput, ReadLease, Reply, Request, WatchProgress};
 
 /// A view's lease lasts up to 300 ms, and is renewed this many times in each `MAX_WATCH_WAIT`.
 const LEASE_RENEWAL_COUNT: u32 = 10;
+/// From this age of the last read of the progress, the next one shares the packet of any other request.
+const MIN_PROGRESS_INTERVAL: Duration = Duration::from_millis(MAX_WATCH_WAIT.as_millis() as u64 * 7 / 8);
 
 #[derive(Default)]
 pub(super) struct Watches {
@@ -157,8 +160,8 @@ impl Client {
                             overdue_time,
                         });
                         let lease = self.watches.progress.lease.into_iter().chain(lease).max_by_key(ReadLease::get_end);
-                        let is_reported =
-                            is_periodic && self.watches.progress_time >= self.watches.report_time + MAX_WATCH_WAIT;
+                        let is_reported = is_periodic
+                            && self.watches.progress_time >= self.watches.report_time + MIN_PROGRESS_INTERVAL;
                         if is_reported {
                             self.watches.report_time = self.watches.progress_time;
                         }
@@ -177,7 +180,9 @@ impl Client {
 
     pub(super) fn advance_watches(&mut self, now: Instant) {
         self.follow_connection();
-        if now < self.watches.get_deadline() {
+        let deadline = self.watches.get_deadline();
+        let may_start_early = deadline != Instant::NEVER && now >= self.watches.progress_time + MIN_PROGRESS_INTERVAL;
+        if now < deadline && !(may_start_early && self.is_newest_request_unsent()) {
             return;
         }
         self.watches.progress_time = now;
@@ -187,6 +192,11 @@ impl Client {
             self.allow_slow_download(started.request_id);
             self.watches.progress_request = Some(started.request_id);
         }
+    }
+
+    fn is_newest_request_unsent(&mut self) -> bool {
+        let newest_id = RequestId(self.next_request_id.0.wrapping_sub(1));
+        self.pending.get_mut(newest_id).is_some_and(|request| !request.is_in_flight())
     }
 
     pub(super) fn close_open_watches(&mut self) {

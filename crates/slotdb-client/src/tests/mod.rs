@@ -8,6 +8,7 @@ mod outcomes;
 mod placement;
 mod rate_limits;
 mod unfolded;
+mod watches;
 
 use std::collections::BTreeMap;
 
