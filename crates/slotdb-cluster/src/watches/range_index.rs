@@ -1,6 +1,7 @@
 //! Finds the key ranges that contain a key: a treap by start, in which each node has the greatest end of its subtree.
 
 use bytes::Bytes;
+use slotdb_format::key_prefix::KeyPrefix;
 use slotdb_format::model::KeyRange;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -13,12 +14,31 @@ pub(super) struct RangeIndex {
 }
 
 struct Node {
-    range: KeyRange,
+    start: Bound,
+    end: Bound,
     id: u64,
     priority: u64,
-    max_end: Bytes,
+    max_end: Bound,
     left: Subtree,
     right: Subtree,
+}
+
+/// Most comparisons end in `prefix`, without following a pointer.
+#[derive(Clone)]
+struct Bound {
+    prefix: KeyPrefix,
+    key: Bytes,
+}
+
+impl Bound {
+    fn new(key: Bytes) -> Self {
+        Self { prefix: KeyPrefix::new(&key), key }
+    }
+
+    #[inline]
+    fn is_after(&self, (prefix, key): (KeyPrefix, &[u8])) -> bool {
+        self.prefix.compare(prefix, || self.key[..].cmp(key)).is_gt()
+    }
 }
 
 impl RangeIndex {
@@ -28,8 +48,8 @@ impl RangeIndex {
 
     pub fn insert(&mut self, range: KeyRange, id: u64) {
         let (left, right) = split_tree(self.root.take(), (&range.start, id));
-        let (priority, max_end) = (xxh3_64(&id.to_le_bytes()), range.end.clone());
-        let node = Box::new(Node { range, id, priority, max_end, left: None, right: None });
+        let (priority, [start, end]) = (xxh3_64(&id.to_le_bytes()), [range.start, range.end].map(Bound::new));
+        let node = Box::new(Node { max_end: end.clone(), start, end, id, priority, left: None, right: None });
         self.root = merge_trees(merge_trees(left, Some(node)), right);
     }
 
@@ -39,32 +59,32 @@ impl RangeIndex {
 
     /// Calls `visit` with the id of each range that contains `key`.
     pub fn visit_matches(&self, key: &[u8], visit: &mut impl FnMut(u64)) {
-        visit_subtree(&self.root, key, visit);
+        visit_subtree(&self.root, (KeyPrefix::new(key), key), visit);
     }
 }
 
 impl Node {
     fn get_order(&self) -> (&[u8], u64) {
-        (&self.range.start, self.id)
+        (&self.start.key, self.id)
     }
 
     fn update_max_end(&mut self) {
         let child_ends = [&self.left, &self.right].into_iter().flatten().map(|child| &child.max_end);
-        let max_end = child_ends.fold(&self.range.end, Ord::max);
-        if *max_end != self.max_end {
+        let max_end = child_ends.fold(&self.end, |left, right| std::cmp::max_by_key(left, right, |end| &end.key));
+        if max_end.key != self.max_end.key {
             self.max_end = max_end.clone();
         }
     }
 }
 
-fn visit_subtree(mut subtree: &Subtree, key: &[u8], visit: &mut impl FnMut(u64)) {
-    while let Some(node) = subtree.as_ref().filter(|node| *key < *node.max_end) {
-        if *key < *node.range.start {
+fn visit_subtree(mut subtree: &Subtree, key: (KeyPrefix, &[u8]), visit: &mut impl FnMut(u64)) {
+    while let Some(node) = subtree.as_ref().filter(|node| node.max_end.is_after(key)) {
+        if node.start.is_after(key) {
             subtree = &node.left;
             continue;
         }
         visit_subtree(&node.left, key, visit);
-        if *key < *node.range.end {
+        if node.end.is_after(key) {
             visit(node.id);
         }
         subtree = &node.right;
@@ -124,8 +144,11 @@ mod tests {
     fn matches_equal_those_of_a_linear_search() {
         let mut random = StdRng::seed_from_u64(1);
         let (mut index, mut ranges) = (RangeIndex::default(), Vec::new());
-        let draw_key =
-            |random: &mut StdRng| Bytes::from_iter((0..random.random_range(0..4)).map(|_| random.random_range(0..4u8)));
+        // Some keys differ only beyond their `KeyPrefix`.
+        let draw_key = |random: &mut StdRng| {
+            let shared_bytes = std::iter::repeat_n(1, if random.random() { 14 } else { 0 });
+            Bytes::from_iter(shared_bytes.chain((0..random.random_range(0..4)).map(|_| random.random_range(0..4u8))))
+        };
         for id in 0..3000 {
             if ranges.is_empty() || random.random_bool(if id < 1500 { 0.7 } else { 0.3 }) {
                 let range = KeyRange { start: draw_key(&mut random), end: draw_key(&mut random) };
