@@ -204,6 +204,11 @@ impl FrameWriter {
         Ok(())
     }
 
+    /// Until the next complete flush, frames go into a buffer that the thread's connections share, if none is queued.
+    pub fn borrow_shared_buffer(&mut self) {
+        acquire_spare_buffer(&mut self.buffer);
+    }
+
     /// Queues the output of [`append_frame`].
     pub fn queue_frames(&mut self, frames: &[u8]) {
         self.buffer.extend_from_slice(frames);

@@ -463,6 +463,7 @@ fn queue_request(
         ClientRequest::Read { request_id, .. } | ClientRequest::OpenWatch { request_id, .. } => Some(request_id),
         _ => None,
     };
+    writer.borrow_shared_buffer();
     let result = match adapter {
         None => writer.queue_message(&request),
         Some(adapter) => match adapter.encode_request(request) {
