@@ -42,6 +42,18 @@ impl IndexCache {
         Some(IndexedPart { indexes, end: end? })
     }
 
+    /// The size of the indexes of all `keyspaces` that have the entry at `position`. This is no use of them.
+    pub fn measure_indexes(&mut self, keyspaces: &[KeyspaceId], position: Position) -> Option<usize> {
+        let previous = Position(position.0.checked_sub(1)?);
+        keyspaces.iter().map(|keyspace| Some(count_bytes(&self.find_item(*keyspace, previous)?.index))).sum()
+    }
+
+    /// Whether an index with the entry at `position` is of none of `keyspaces`.
+    pub fn has_other_table(&self, keyspaces: &[KeyspaceId], position: Position) -> bool {
+        let mut items = self.items.iter().filter(|((_, end), item)| item.start < position && position <= *end);
+        items.any(|((keyspace, _), _)| !keyspaces.contains(keyspace))
+    }
+
     fn find_item(&mut self, keyspace: KeyspaceId, position: Position) -> Option<&mut Item> {
         let (key, item) = self.items.range_mut((keyspace, position.next())..).next()?;
         (key.0 == keyspace && item.start <= position).then_some(item)

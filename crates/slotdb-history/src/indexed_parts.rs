@@ -1,11 +1,14 @@
 //! Reads a part of the archive once for all watches that wait for it, and indexes the writes of their tables by key.
 //!
 //! One of the waiting reads does that work. If it is cancelled the next one repeats it, from the cache of the archive.
+//! Once watches have passed one part, that read also uses the spare turns for the following parts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
+use futures::FutureExt;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use slotdb_checkpoint::{BatchFilter, CheckpointRecord, StorageError};
 use slotdb_format::ids::{KeyspaceId, Position};
@@ -14,11 +17,13 @@ use slotdb_txn::{IndexedPart, WriteIndexBuilder};
 use tokio::sync::Notify;
 
 use crate::index_cache::IndexCache;
-use crate::load_turns::{LoadTurns, PartRange};
+use crate::load_turns::{LoadTurn, LoadTurns, PartRange, TURN_COUNT};
 use crate::ports::HistoryBucket;
 use crate::source::HistorySource;
 
 const INDEX_CACHE_BYTES: usize = 128 << 20;
+/// Parts are read ahead only if the cache holds this many of them.
+const MIN_CACHED_PARTS: usize = 8;
 /// Bounds the CPU time of one page.
 const MAX_PARTS_PER_PAGE: usize = 64;
 
@@ -69,9 +74,7 @@ impl IndexedParts {
         if let Some(part) = find_cached() {
             return Ok(Some(part));
         }
-        let found = source.reader.find_part(&newest.history.archive, position, keyspaces, self.part_bytes).await?;
-        let Some((start, end)) = found else { return Ok(None) };
-        let range = (start.max(newest.get_oldest_head().position), end.min(newest.cursor.head.position));
+        let Some(range) = self.find_range(source, newest, keyspaces, position).await? else { return Ok(None) };
         let load = self.join_load(range);
         let mut loader = std::pin::pin!(load.loader.lock());
         let mut loader_guard = None;
@@ -90,7 +93,10 @@ impl IndexedParts {
                 guard = &mut loader => loader_guard = Some(guard),
             }
         }
-        let mut part = Box::pin(self.build_part(source, range, &load)).await?;
+        let turn = self.turns.acquire_turn(range).await;
+        // The waiting reads hold none of these futures.
+        let build = Box::pin(self.build_part(source, range, &load, turn)).inspect(|_| drop(loader_guard));
+        let mut part = join(build, Box::pin(self.read_ahead(source, newest, keyspaces, range))).await.0?;
         part.indexes.retain(|index| keyspaces.binary_search(&index.get_keyspace()).is_ok());
         Ok(Some(part))
     }
@@ -109,6 +115,51 @@ impl IndexedParts {
         parts.take_while(|part| part.end.position <= end).collect()
     }
 
+    async fn find_range<B: HistoryBucket>(
+        &self,
+        source: &HistorySource<B>,
+        newest: &CheckpointRecord,
+        keyspaces: &[KeyspaceId],
+        position: Position,
+    ) -> Result<Option<PartRange>, StorageError> {
+        let found = source.reader.find_part(&newest.history.archive, position, keyspaces, self.part_bytes).await?;
+        let (oldest, head) = (newest.get_oldest_head().position, newest.cursor.head.position);
+        Ok(found.map(|(start, end)| (start.max(oldest), end.min(head))).filter(|(_, end)| *end > position))
+    }
+
+    /// Builds the parts after `range` that get a spare turn, if the one before it is cached and small.
+    async fn read_ahead<B: HistoryBucket>(
+        &self,
+        source: &HistorySource<B>,
+        newest: &CheckpointRecord,
+        keyspaces: &[KeyspaceId],
+        mut range: PartRange,
+    ) {
+        let measure_indexes = |position| self.cache.lock().measure_indexes(keyspaces, position);
+        if measure_indexes(range.0).is_none_or(|byte_count| byte_count > self.max_cache_bytes / MIN_CACHED_PARTS) {
+            return;
+        }
+        // These watches would leave behind those of other tables, with which they share their scans.
+        if self.cache.lock().has_other_table(keyspaces, range.0) {
+            return;
+        }
+        let mut ranges = Vec::new();
+        while ranges.len() + 1 < 2 * TURN_COUNT
+            && let Ok(Some(next)) = self.find_range(source, newest, keyspaces, range.1).await
+        {
+            range = next;
+            ranges.push(range);
+        }
+        let build_part = |range: PartRange| async move {
+            let load = self.join_load(range);
+            let _loader_guard = load.loader.try_lock().ok().filter(|_| measure_indexes(range.1).is_none())?;
+            let turn = self.turns.try_acquire_spare_turn(range)?;
+            load.keyspaces.lock().extend(keyspaces);
+            self.build_part(source, range, &load, turn).await.ok()
+        };
+        join_all(ranges.into_iter().map(build_part)).await;
+    }
+
     fn join_load(&self, range: PartRange) -> Arc<PartLoad> {
         let mut loads = self.loads.lock();
         loads.get(&range).and_then(Weak::upgrade).unwrap_or_else(|| {
@@ -124,9 +175,9 @@ impl IndexedParts {
         source: &HistorySource<B>,
         (start, end): PartRange,
         load: &PartLoad,
+        _turn: LoadTurn<'_>,
     ) -> Result<IndexedPart, StorageError> {
-        let _turn = self.turns.acquire_turn((start, end)).await;
-        let generation = self.cache.lock().generation;
+        let (generation, started_at) = (self.cache.lock().generation, source.client.read_clock());
         let keyspaces = load.keyspaces.lock().clone();
         let mut part = self.index_writes(source, (start, end), keyspaces.iter().copied().collect()).await?;
         // The first watch of a group arrives alone. If it went on without those of other tables, the group would split
@@ -135,6 +186,9 @@ impl IndexedParts {
         if !later_keyspaces.is_empty() {
             part.indexes.extend(self.index_writes(source, (start, end), later_keyspaces).await?.indexes);
         }
+        let byte_count: usize = part.indexes.iter().map(|index| index.get_memory_bytes()).sum();
+        let duration = source.client.read_clock() - started_at;
+        tracing::debug!(%start, %end, byte_count, ?duration, "indexed a part of the archive for late watches");
         let mut cache = self.cache.lock();
         // A purge may have cleared the caches meanwhile.
         if cache.generation == generation {

@@ -11,7 +11,7 @@ use slotdb_format::ids::Position;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 /// Of each of the two kinds.
-const TURN_COUNT: usize = 2;
+pub(crate) const TURN_COUNT: usize = 2;
 
 /// The log after the first position, up to the second.
 pub(crate) type PartRange = (Position, Position);
@@ -47,6 +47,13 @@ impl LoadTurns {
         });
         self.remove_waiting_part(part);
         turn
+    }
+
+    /// A turn that no part waits for.
+    pub fn try_acquire_spare_turn(&self, part: PartRange) -> Option<LoadTurn<'_>> {
+        self.waiting_parts.lock().is_empty().then_some(())?;
+        let permit = self.arrival_permits.try_acquire().or_else(|_| self.earliest_permits.try_acquire()).ok()?;
+        Some(LoadTurn { turns: self, part, permit: Some(permit) })
     }
 
     async fn acquire_as_earliest(&self, part: PartRange) -> SemaphorePermit<'_> {

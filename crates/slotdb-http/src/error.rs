@@ -44,6 +44,10 @@ impl ApiError {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
     }
 
+    pub fn is_invalid_or_overloaded(&self) -> bool {
+        matches!(self.error, "invalid_input" | "overloaded")
+    }
+
     pub fn is_request_timeout(&self) -> bool {
         self.status == StatusCode::REQUEST_TIMEOUT
     }

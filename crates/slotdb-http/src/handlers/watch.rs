@@ -90,7 +90,7 @@ async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> Ca
     let positions = try_join_all(probes).await?.into_iter().map(|response| response.position);
     let current_position = positions.max().unwrap_or_default();
     let after = after.unwrap_or(current_position);
-    if after != current_position {
+    if after > current_position {
         database.with_consistency(Consistency::AtPosition(after)).query(Query::Tables).await?;
     }
 
@@ -102,7 +102,7 @@ async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> Ca
     let (caller, reservation) = (call.caller.clone(), buffered_reservation.clone());
     let reserve_bytes =
         move |size_bytes| caller.response_budget.reserve_spare_bytes(&mut reservation.lock(), size_bytes);
-    let feed = Feed {
+    let mut feed = Feed {
         context: call.context.clone(),
         caller: call.caller.clone(),
         watch: watch.with_window_bytes(WINDOW_BYTES).with_coalescing_budget(reserve_bytes),
@@ -112,10 +112,20 @@ async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> Ca
         is_event_open: false,
         is_snapshot_pending,
     };
-    let changes = stream::unfold(Some(feed), async |feed| {
-        let mut feed = feed?;
-        Some(match feed.read_event().await {
-            Ok(event) => (event, Some(feed)),
+    // The first page shows whether `after` is retained. Unlike a read at that position, it shares its work with others.
+    let first_result = match after < current_position {
+        true => match feed.read_event().await {
+            // A dropped table and full buffers end a watch with an event, whichever page meets them.
+            Err(error) if !error.is_invalid_or_overloaded() => return Err(error),
+            result => Some(result),
+        },
+        false => None,
+    };
+    let changes = stream::unfold(Some((feed, first_result)), async |state| {
+        let (mut feed, first_result) = state?;
+        let result = if let Some(result) = first_result { result } else { feed.read_event().await };
+        Some(match result {
+            Ok(event) => (event, Some((feed, None))),
             Err(_) if feed.is_event_open => return None,
             Err(error) => (format!("event: error\ndata: {}\n\n", serde_json::json!(error)).into(), None),
         })

@@ -10,6 +10,7 @@ use slotdb_node::{Bucket, BucketOptions, NodeOptions, start_node};
 
 pub struct Cluster {
     pub servers: Vec<HttpServer>,
+    pub node_addresses: Vec<String>,
     pub emulator: Emulator,
     client: Client,
 }
@@ -27,13 +28,14 @@ impl Cluster {
             .with_credentials("dummy", "dummy");
         let mut options = HttpOptions::new((Ipv4Addr::LOCALHOST, 0).into());
         edit_options(&mut options);
-        let mut servers = Vec::new();
+        let (mut servers, mut node_addresses) = (Vec::new(), Vec::new());
         for _ in 0..2 {
             let node = start_node(NodeOptions::new(Bucket::open(&bucket_options).unwrap())).await.unwrap();
+            node_addresses.push(node.get_address().to_string());
             servers.push(HttpServer::start(node, &options).unwrap());
         }
         let client = Client::builder().no_proxy().pool_max_idle_per_host(0).build().unwrap();
-        let cluster = Self { servers, emulator, client };
+        let cluster = Self { servers, node_addresses, emulator, client };
         expect_status(cluster.create_request(1, "PUT /v1/tables/t").json(&json!({ "direct": true })), 200).await;
         cluster
     }

@@ -56,6 +56,25 @@ async fn watch_resumes_on_another_node_without_a_gap_or_a_repeat() {
 }
 
 #[tokio::test]
+async fn status_of_a_watch_shows_whether_its_position_is_retained() {
+    let cluster = Cluster::start().await;
+    let put = async |value| expect_status(cluster.create_request(0, "PUT /v1/tables/t/rows/a").body(value), 200).await;
+    let purged_position = put("0").await["position"].take();
+    put("1").await;
+    let database = slotdb::Database::connect(cluster.node_addresses.clone()).await.unwrap();
+    let oldest_position = database.start_purge(None).await.unwrap();
+    put("2").await;
+    while database.get_retention().await.unwrap().erased_position < oldest_position {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    let create_request = |after: String| cluster.create_request(0, &format!("GET /v1/tables/t/watch?after={after}"));
+    assert_eq!(expect_status(create_request(purged_position.to_string()), 410).await["position"], oldest_position.0);
+    let response = create_request(oldest_position.to_string()).send().await.unwrap();
+    let (_, change_set) = Events { response, buffer: String::new() }.read_change().await.unwrap();
+    assert_eq!(change_set["changes"][0]["value"], 2);
+}
+
+#[tokio::test]
 async fn a_quiet_watch_reports_each_position_that_it_reaches() {
     // A keep-alive event would report the position too.
     let cluster = Cluster::start_with_options(|options| options.keep_alive_interval = std::time::Duration::MAX).await;

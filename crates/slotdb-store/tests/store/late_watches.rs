@@ -7,7 +7,7 @@ use futures::future::join_all;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use slotdb_checkpoint::{Retention, read_newest};
+use slotdb_checkpoint::{ArchiveReader, Retention, read_newest};
 use slotdb_format::ids::Position;
 use slotdb_format::model::{
     Consistency, Key, KeyRange, Mutation, MutationKind, Name, Operation, Query, QueryResult, TableChangeKind,
@@ -200,6 +200,22 @@ async fn watches_at_many_positions_merge_although_the_cache_holds_few_parts() {
     join_all(watches.iter().map(|watch| watched.follow_watch(&history, watch, Duration::from_millis(1)))).await;
     let pass_count = watched.count_passes(&history);
     assert!(pass_count < 12.0, "the watches have scanned the log {pass_count} times");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_reads_ahead_from_its_second_page_on() {
+    let mut watched = WatchedDatabase::create(1, 21).await;
+    let (history, mut watch) = (watched.open_history().await, watched.create_watch(1, 3, watched.start));
+    let (client, newest) = (&watched.database.client, read_newest(&watched.database.client).await.unwrap().record);
+    let reader = ArchiveReader::new(Arc::new(client.clone()));
+    let spans = reader.list_objects(&newest.history.archive, Position(0)).await.unwrap();
+    let mut object_ends = Vec::from_iter(spans.iter().filter(|span| !span.is_group()).map(|span| span.end.position));
+    object_ends.sort_unstable();
+    // The first page has one object, and each later one four.
+    for expected_end in object_ends.into_iter().step_by(4) {
+        watch.after = read_page(&history, &watch).await.unwrap().0;
+        assert_eq!((watch.after, history.get_scanned_entry_count()), (expected_end, expected_end.0));
+    }
 }
 
 #[tokio::test(start_paused = true)]
