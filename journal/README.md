@@ -141,6 +141,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The national on-sale as a benchmark](national-benchmark.md)
 - [The CPU of the client and the workers](client-cpu.md)
 - [Watches and views](watches.md)
+- [Watches that are behind the node's memory](late-watches.md)
 - [The page cache](page-cache.md)
 - [Connection threads, and scrapers](connection-threads.md)
 - [Rate limits](rate-limits.md)
