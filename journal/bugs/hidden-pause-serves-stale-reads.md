@@ -25,7 +25,7 @@ A tester of the fix, a model, found two mistakes in it:
 - The barrier made a new connection wait for the batches in flight. While PUTs failed, its `stale` and past reads were refused on one node after another. Those now need only the committed position, and any later proof ends the wait too.
 
 A follower that was paused and cut off together with its leader still took an old proof for a later one. Of 360 simulated pairs of pauses, 4 showed it, all with the follower resuming 10 to 40 ms first.
-That gain is within the leader's tolerance, so the proof seemed later than the client's report, and cancelled a pause of 2 s. A proof must now be later by that tolerance, 40 ms. None of 480 pairs fails:
+That gain is within the leader's tolerance, so the proof seemed later than the client's report, and cancelled a pause of 2 s. A proof from a leader must now be later by that tolerance, 40 ms. Applying that to a node's own proofs too was a mistake: seven tests that stop the store just after they connect lost their reads. None of 480 pairs fails:
 `follower_that_was_paused_with_its_leader_takes_no_old_proof`.
 
 **What stays.** A pause of up to 50 ms can pass: the report interval, and the tolerance once in each of two periods. So can one that the client's clock misses too, as on the same virtual machine.

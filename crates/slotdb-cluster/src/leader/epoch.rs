@@ -206,7 +206,7 @@ impl LeaderEpoch {
             replica.reader.tail.adopt_resume_slot(&cursor);
         }
         if let Some(complete_at) = writer.get_complete_at() {
-            replica.mark_current(complete_at);
+            replica.mark_current_by_store(complete_at);
         }
     }
 }

@@ -410,7 +410,7 @@ impl Node {
         {
             match &event {
                 ReaderEvent::Current { started_at } => {
-                    self.replica.mark_current(*started_at);
+                    self.replica.mark_current_by_store(*started_at);
                     self.replica
                         .limit_proof(Some(*started_at))
                         .into_iter()

@@ -16,7 +16,7 @@ use crate::replica::Replica;
 /// A report that arrives this much faster than the earlier ones counts as a pause.
 const MAX_CLOCK_GAIN: Duration = CLOCK_REPORT_INTERVAL.saturating_mul(2);
 /// A follower can date a proof this much too late, because its leader tolerates a gain in each of two periods.
-pub(super) const MAX_PROOF_ERROR: Duration = MAX_CLOCK_GAIN.saturating_mul(2);
+pub(crate) const MAX_PROOF_ERROR: Duration = MAX_CLOCK_GAIN.saturating_mul(2);
 
 /// The reports of one connection. Each gives an offset: the node's clock minus the client's, plus the report's delay.
 #[derive(Default)]
@@ -53,7 +53,7 @@ impl ClientClock {
 /// The results of [`ClientClock::record_report`] since the last proof.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct SuspectedPause {
-    /// When the last of them was reported, plus the possible error of the node's proofs.
+    /// When the last of them was reported.
     pub reported_at: Instant,
     duration: Duration,
 }
@@ -79,7 +79,7 @@ pub(crate) struct AwaitedProof {
 
 impl AwaitedProof {
     pub fn is_reached(&self, replica: &Replica) -> bool {
-        replica.get_proof_time() > Some(self.pause.reported_at)
+        replica.get_earliest_proof_time() > Some(self.pause.reported_at)
             || self.position.is_some_and(|position| position <= replica.state.get_position())
     }
 }

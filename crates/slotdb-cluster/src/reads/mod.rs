@@ -95,7 +95,7 @@ impl Reads {
     ) {
         effects.counters.read_count += 1;
         let awaited_proof = self.suspected_pauses.get(&connection_id).and_then(|&pause| {
-            let hidden_age = pause.get_hidden_age(replica.get_proof_time());
+            let hidden_age = pause.get_hidden_age(replica.get_earliest_proof_time());
             let is_too_old = !hidden_age.is_zero() && replica.get_fresh_until() < Some(now + hidden_age);
             is_too_old.then_some(AwaitedProof { pause, position: None })
         });
@@ -122,11 +122,10 @@ impl Reads {
     }
 
     pub fn add_pause(&mut self, now: Instant, connection_id: ConnectionId, duration: Duration, replica: &Replica) {
-        let reported_at = now + client_clock::MAX_PROOF_ERROR;
         self.suspected_pauses.entry(connection_id).or_default().add_pause(
-            reported_at,
+            now,
             duration,
-            replica.get_proof_time(),
+            replica.get_earliest_proof_time(),
         );
     }
 
@@ -183,8 +182,8 @@ impl Reads {
                 if read.request.query == Query::WatchProgress && read.request.consistency == Consistency::Local =>
             {
                 let pause = self.suspected_pauses.get(&read.connection_id).copied().unwrap_or_default();
-                let fresh_until =
-                    replica.get_fresh_until().unwrap_or_default() - pause.get_hidden_age(replica.get_proof_time());
+                let fresh_until = replica.get_fresh_until().unwrap_or_default()
+                    - pause.get_hidden_age(replica.get_earliest_proof_time());
                 let is_primary = replica.get_cursor().get_role().mode == EpochMode::Async;
                 let (fresh_duration, overdue_time) =
                     (is_primary.then(|| fresh_until - read.received_at), read.get_overdue_time());

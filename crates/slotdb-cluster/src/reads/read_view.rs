@@ -34,7 +34,7 @@ pub struct LocalSnapshot {
 
 impl ReadView {
     pub(crate) fn new(replica: &Replica, clock: &LogClock) -> Option<Self> {
-        let (state, proof_time) = (&replica.state, replica.get_proof_time()?);
+        let (state, proof_time) = (&replica.state, replica.get_earliest_proof_time()?);
         let fresh_until = replica.get_fresh_until().filter(|_| !clock.is_provisional())?;
         let (snapshot, catalog) = (state.get_snapshot(), state.get_catalog().clone());
         let checkpoint_position = state.get_checkpoint().cursor.head.position;
@@ -63,7 +63,7 @@ impl ReadView {
     }
 
     pub fn is_proved_after(&self, instant: Instant) -> bool {
-        self.proof_time > instant + super::client_clock::MAX_PROOF_ERROR
+        self.proof_time > instant
     }
 
     pub fn is_fresh_at(&self, instant: Instant) -> bool {

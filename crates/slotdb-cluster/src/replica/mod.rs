@@ -77,6 +77,8 @@ pub(super) struct Replica {
     unanswered: VecDeque<Arc<Batch>>,
     offered_checkpoint: Option<Checkpoint>,
     current_at: Option<Instant>,
+    /// `current_at`, less the possible error of a time that a leader has reported.
+    earliest_current_at: Option<Instant>,
     layer_started_at: Instant,
     /// The position at which the state first became current. The batches up to it may be older than this process.
     inherited_position: Option<Position>,
@@ -112,6 +114,7 @@ impl Replica {
             unanswered: VecDeque::new(),
             offered_checkpoint: None,
             current_at: None,
+            earliest_current_at: None,
             layer_started_at: now,
             inherited_position: None,
             checkpoint_requested_at: now,
@@ -274,6 +277,14 @@ impl Replica {
 
     pub fn mark_current(&mut self, current_at: Instant) {
         self.current_at = self.current_at.max(Some(current_at));
+        self.earliest_current_at =
+            self.earliest_current_at.max(Some(current_at - crate::reads::client_clock::MAX_PROOF_ERROR));
+    }
+
+    /// The node has sent the store request that is the proof, so `current_at` is exact.
+    pub fn mark_current_by_store(&mut self, current_at: Instant) {
+        self.mark_current(current_at);
+        self.earliest_current_at = self.earliest_current_at.max(Some(current_at));
     }
 
     /// How long ago the state was known to be current.
@@ -284,6 +295,11 @@ impl Replica {
     /// The last instant at which the state was known to have every entry that a client could have seen.
     pub fn get_proof_time(&self) -> Option<Instant> {
         self.limit_proof(self.current_at)
+    }
+
+    /// A lower bound of the proof's true time, which tells whether it follows a hidden pause.
+    pub fn get_earliest_proof_time(&self) -> Option<Instant> {
+        self.limit_proof(self.earliest_current_at)
     }
 
     /// Local reads may use the state until then.

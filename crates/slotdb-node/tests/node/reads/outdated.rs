@@ -49,8 +49,6 @@ async fn pause_that_only_the_clients_clock_shows_ends_local_reads() {
     let mut connection = open_pinned_connection(&nodes[0]).await;
     connection.writer.send_message(&ClientRequest::ReportClock(Instant(0))).await.unwrap();
     connect_client(&nodes).await;
-    // Only a proof from over 40 ms after the first report counts.
-    tokio::time::sleep(Duration::from_millis(100)).await;
     read_row(&mut connection, Consistency::Strong).await.unwrap();
     emulator.add_fault(Fault::new(FaultKind::Hang)).unwrap();
     read_row(&mut connection, Consistency::Local).await.unwrap();
