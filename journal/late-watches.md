@@ -6,7 +6,7 @@ The cost of catching up was watches times entries: [the bug](bugs/resumed-watche
 
 ## Options
 
-Only the chosen ones were built.
+Only the chosen ones were built, and the order of arrival.
 
 | Question | Option | Verdict |
 |---|---|---|
@@ -18,7 +18,7 @@ Only the chosen ones were built.
 | | **At data objects, within one group** | All readers agree. The group limits the GETs of a part on a quiet database |
 | Waiting | Under the 16 permits of history reads | Only 16 of the watches would be visible, so few would share a scan |
 | | **Before the permits** | Scans have four turns of their own |
-| Which part is next | In the order of arrival | Groups move at one speed and rarely merge |
+| Which part is next | In the order of arrival | Groups move at one speed and rarely merge: 21 passes in the case below |
 | | The earliest | One pass collects all watches, but the later ones wait for it past their timeouts |
 | | **Half of the turns each** | 400 watches at random positions in 120 parts, with a cache of four: 5 passes |
 | Eviction | Least recently used | One feed of orders would flush the indexes of all seat maps. The score is age times size |
