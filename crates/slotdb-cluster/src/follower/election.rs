@@ -12,6 +12,8 @@ use slotdb_format::time::Instant;
 
 use super::links::Links;
 use crate::election::timeouts::Timeouts;
+use crate::node::io::PeerLink;
+use crate::replica::stream::StreamWindow;
 use crate::wire::STANDBY_COUNT;
 
 pub(crate) struct TakeoverPlan {
@@ -24,6 +26,8 @@ pub(crate) struct TakeoverPlan {
     pub put_latency: Option<Duration>,
     /// The old leader's rate of slots has shown that the store can take each fence twice.
     pub has_spare_capacity: bool,
+    /// The links on which this node has streamed batches as a follower. It does not send those again.
+    pub stream_windows: Vec<(PeerLink, StreamWindow)>,
 }
 
 /// The leader that this node follows or last followed, and its own position in that leader's order of succession.

@@ -106,8 +106,12 @@ impl Links {
     /// Returns `false` for a link that this node has closed.
     pub fn record_message(&mut self, now: Instant, link: PeerLink, message: &PeerMessage) -> bool {
         let Some(contact) = self.contacts.iter_mut().find(|contact| contact.link == Some(link)) else { return false };
-        let is_not_leader = matches!(message, PeerMessage::NotLeader { .. });
-        contact.state = if is_not_leader { ContactState::NotLeader } else { ContactState::Unknown };
+        contact.state = match message {
+            PeerMessage::NotLeader { .. } => ContactState::NotLeader,
+            // A node that replays the log sends these too.
+            PeerMessage::Subscribed | PeerMessage::Committed { .. } => contact.state,
+            _ => ContactState::Unknown,
+        };
         contact.active_at = now;
         true
     }

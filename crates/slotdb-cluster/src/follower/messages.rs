@@ -8,6 +8,7 @@ use slotdb_format::write_stage::WriteStage;
 
 use super::Follower;
 use super::election::Succession;
+use super::search::Search;
 use super::session::LeaderSession;
 use super::slot_rate::SlotRate;
 use crate::election::timeouts::Timeouts;
@@ -45,8 +46,7 @@ impl Follower {
         if self.relay.get_subscription_link() == Some(link) {
             self.rounds.record_answer(now);
             if let PeerMessage::Committed { batch, .. } = message {
-                self.rounds.record_committed(batch.get_head().position);
-                replica.accept_committed(batch);
+                self.rounds.accept_batch(now, batch, replica);
             } else {
                 self.relay.record_renewal_answer();
             }
@@ -64,9 +64,13 @@ impl Follower {
             PeerMessage::Barrier(barrier, keys) => return Some(FollowerEvent::Barrier(barrier, keys)),
             PeerMessage::Members(members) if self.is_following(link) => return Some(FollowerEvent::Members(members)),
             PeerMessage::Committed { batch, cursor, .. } => {
-                self.rounds.record_committed(batch.get_head().position);
-                replica.accept_committed(batch);
+                if self.rounds.accept_batch(now, batch, replica) {
+                    self.search.iter_mut().for_each(|search| search.holder_streamed_at = Some(now));
+                }
                 cursor.inspect(|cursor| replica.reader.tail.adopt_resume_slot(cursor));
+            }
+            PeerMessage::Subscribed => {
+                self.search.iter_mut().for_each(|search| _ = search.holder_streamed_at.get_or_insert(now))
             }
             PeerMessage::NotLeader { leader, is_deposed } => {
                 self.handle_not_leader(now, link, leader, is_deposed, timeouts)
@@ -110,8 +114,12 @@ impl Follower {
         effects: &mut Effects,
     ) -> Option<FollowerEvent> {
         match message {
-            PeerMessage::Ping { .. } => {
+            PeerMessage::Ping { position, .. } => {
                 self.links.record_inbound_ping(link);
+                if self.search.as_ref().is_some_and(Search::is_replaying_as_holder) {
+                    self.relay.handle_subscribe(now, link, position);
+                    effects.send(link, PeerMessage::Subscribed);
+                }
                 if self.search.as_ref().is_none_or(|search| !search.lease.is_acquiring()) {
                     let is_log_writable = self.session.as_ref().is_some_and(|session| session.is_log_writable);
                     let leader_address = self.get_leader_address().filter(|_| is_log_writable);
@@ -214,6 +222,10 @@ impl Follower {
         }
         if !is_same_link {
             self.slot_rate = SlotRate::default();
+            // A node that has never been current has seen no failover, but a restart of all leaves the longest backlog.
+            if heartbeat.cursor.is_none() {
+                timeouts.record_failover(now);
+            }
             tracing::info!(leader_address, silence = ?(now - self.silence_started_at), rank = heartbeat.rank, "following");
             // A leader that had stopped has no open link.
             if !is_same_leader && self.session.is_some() {
@@ -230,7 +242,7 @@ impl Follower {
             self.slot_rate.record_next_slot(now, heartbeat.next_slot, cursor.window);
             self.rounds.record_committed(cursor.head.position);
             self.adopt_awaited_cursor(replica);
-            self.awaited_cursor.get_or_insert((cursor, heartbeat.current_at));
+            self.awaited_cursor.get_or_insert((cursor, heartbeat.current_at, now));
             self.adopt_awaited_cursor(replica);
         }
         self.relay.set_relay_address(heartbeat.relay_address.as_deref(), effects);

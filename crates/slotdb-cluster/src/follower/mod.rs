@@ -3,6 +3,7 @@
 
 mod access_reports;
 mod election;
+mod lag;
 mod lease_rule;
 mod lease_watch;
 mod links;
@@ -20,7 +21,6 @@ use slotdb_format::ids::NodeId;
 use slotdb_format::log::{LogCursor, Slot};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::Instant;
-use slotdb_format::wire::MAX_CREDIT_LIMIT;
 use slotdb_log::ReaderEvent;
 
 use self::election::Succession;
@@ -67,13 +67,15 @@ pub(super) struct Follower {
     pub blocked_until: Instant,
     /// Some of this node's own requests to the store fail.
     pub is_unfit: bool,
+    /// Of this node's small submissions that have no verdict yet.
+    pub forwarded_cost: usize,
     /// The link of the session in which this node has reported that it lacks the store.
     store_loss_link: Option<PeerLink>,
     relay: Relay,
     rounds: Rounds,
     slot_rate: SlotRate,
-    /// A heartbeat's cursor and `current_at`, until the relayed stream reaches that cursor.
-    awaited_cursor: Option<(LogCursor, Option<Instant>)>,
+    /// A heartbeat's cursor, its `current_at` and its arrival, until the stream reaches that cursor.
+    awaited_cursor: Option<(LogCursor, Option<Instant>, Instant)>,
     follower_count: usize,
     max_direct_senders: usize,
     /// A leader serves other nodes, and this one does not hear it.
@@ -98,6 +100,7 @@ impl Follower {
             store_trusted_at: now,
             blocked_until: now,
             is_unfit: false,
+            forwarded_cost: 0,
             store_loss_link: None,
             relay: Relay::default(),
             rounds: Rounds::default(),
@@ -165,12 +168,6 @@ impl Follower {
         self.get_ping_interval() + timeouts.get_tolerance()
     }
 
-    /// Whether messages queue on the leader's link, in either direction, for longer than a silent link stays open.
-    /// They still show that the leader is alive, so this must start no takeover.
-    fn is_link_lagging(&self, timeouts: &Timeouts) -> bool {
-        self.last_message_at - self.answered_ping_sent_at >= LINK_TIMEOUT + timeouts.get_commit_timeout()
-    }
-
     /// The address of the leader that this node hears.
     pub fn get_leader_address(&self) -> Option<&str> {
         self.get_responsive_session().and(self.succession.as_ref()).map(|succession| succession.leader_address.as_str())
@@ -178,13 +175,12 @@ impl Follower {
 
     pub fn get_view(&self, now: Instant, timeouts: &Timeouts) -> LeaderView {
         let grant = self.session.as_ref().map(|session| session.heartbeat.grant);
-        // A lower limit shows that the whole cluster is overloaded. Moves and inbox objects would only copy its queues.
-        let is_link_bypassed =
-            self.is_link_lagging(timeouts) && grant.is_some_and(|grant| grant.limit == MAX_CREDIT_LIMIT);
+        let silence =
+            now - self.search.as_ref().map_or(now, |search| search.get_replay_end().max(self.silence_started_at));
         let health = match self.get_responsive_session() {
-            _ if is_link_bypassed => LeaderHealth::Unreachable,
+            _ if self.is_link_bypassed(timeouts) => LeaderHealth::Unreachable,
             Some(session) if session.heartbeat.cursor.is_some() && session.is_log_writable => LeaderHealth::Responsive,
-            None if now - self.silence_started_at >= timeouts.get_takeover_timeout() + timeouts.get_store_timeout() => {
+            None if silence >= timeouts.get_takeover_timeout() + timeouts.get_store_timeout() => {
                 LeaderHealth::Unreachable
             }
             _ => LeaderHealth::Unresponsive,
@@ -198,7 +194,7 @@ impl Follower {
             grant,
             follower_count: self.follower_count,
             is_taking_over: self.get_responsive_session().is_some_and(|session| session.heartbeat.cursor.is_none()),
-            is_partitioned: self.is_partitioned || is_isolated || is_link_bypassed,
+            is_partitioned: self.is_partitioned || is_isolated || self.is_lagging_alone(timeouts),
             ..LeaderView::default()
         }
     }
@@ -230,7 +226,8 @@ impl Follower {
 
     fn adopt_awaited_cursor(&mut self, replica: &mut Replica) {
         let position = replica.state.get_position();
-        if let Some((cursor, current_at)) = self.awaited_cursor.take_if(|(cursor, _)| cursor.head.position <= position)
+        if let Some((cursor, current_at, _)) =
+            self.awaited_cursor.take_if(|(cursor, ..)| cursor.head.position <= position)
         {
             replica.reader.tail.adopt_resume_slot(&cursor);
             current_at.into_iter().for_each(|current_at| replica.mark_current(current_at));
@@ -342,13 +339,14 @@ impl Follower {
             link_timeout: LINK_TIMEOUT + timeouts.get_detection_delay(),
         };
         self.links.run_due_work(now, &schedule, effects);
-        let store_wait = self.get_responsive_session().map_or(Duration::ZERO, |session| session.heartbeat.stall);
         let inputs = RoundInputs {
             silence: self.search.as_ref().map(|_| now - self.silence_started_at),
             rank: self.get_rank(),
             acquisition_at,
-            is_leader_slow: barrier_wait.max(store_wait) >= timeouts.get_commit_timeout()
-                || (has_pending_writes && self.is_link_lagging(timeouts)),
+            stream_deadline: (self.search.as_ref())
+                .map_or(Instant(0), |search| search.get_stream_deadline(&self.links, timeouts)),
+            is_leader_slow: self.is_leader_slow(barrier_wait, has_pending_writes, timeouts),
+            has_session: self.session.is_some(),
             is_relayed: self.relay.has_subscription()
                 && (self.search.is_some() || !self.relay.is_unanswered(now, timeouts)),
             is_partitioned: self.is_partitioned,

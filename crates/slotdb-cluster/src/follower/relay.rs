@@ -10,6 +10,7 @@ use slotdb_format::time::Instant;
 use crate::election::timeouts::Timeouts;
 use crate::node::effects::Effects;
 use crate::replica::Replica;
+use crate::replica::stream::StreamWindow;
 use crate::wire::{LINK_TIMEOUT, PeerMessage};
 use crate::{Output, PeerLink};
 
@@ -29,7 +30,7 @@ struct Subscription {
 struct Subscriber {
     link: PeerLink,
     renewed_at: Instant,
-    sent_position: Position,
+    window: StreamWindow,
 }
 
 #[derive(Default)]
@@ -97,11 +98,17 @@ impl Relay {
         self.subscribers.drain(..).for_each(|subscriber| effects.push(Output::Disconnect(subscriber.link)));
     }
 
+    pub fn list_windows(&self) -> Vec<(PeerLink, StreamWindow)> {
+        self.subscribers.iter().map(|subscriber| (subscriber.link, subscriber.window)).collect()
+    }
+
     pub fn handle_subscribe(&mut self, now: Instant, link: PeerLink, position: Position) {
-        match self.subscribers.iter_mut().find(|subscriber| subscriber.link == link) {
-            Some(subscriber) => subscriber.renewed_at = now,
-            None => self.subscribers.push(Subscriber { link, renewed_at: now, sent_position: position }),
-        }
+        let index = self.subscribers.iter().position(|subscriber| subscriber.link == link).unwrap_or_else(|| {
+            self.subscribers.push(Subscriber { link, renewed_at: now, window: StreamWindow::default() });
+            self.subscribers.len() - 1
+        });
+        self.subscribers[index].renewed_at = now;
+        self.subscribers[index].window.record_applied(position);
     }
 
     pub fn handle_closed(&mut self, now: Instant, link: PeerLink) {
@@ -128,11 +135,11 @@ impl Relay {
         for expired in self.subscribers.extract_if(.., |subscriber| now - subscriber.renewed_at >= link_timeout) {
             effects.push(Output::Disconnect(expired.link));
         }
-        for subscriber in self.subscribers.iter_mut().filter(|subscriber| subscriber.sent_position < position) {
-            for batch in replica.iter_backlog(std::mem::replace(&mut subscriber.sent_position, position)) {
+        for subscriber in &mut self.subscribers {
+            subscriber.window.send_batches(replica, |batch| {
                 let message = PeerMessage::Committed { batch: batch.clone(), cursor: None, next_slot: SlotNumber(0) };
                 effects.send(subscriber.link, message);
-            }
+            });
         }
     }
 }

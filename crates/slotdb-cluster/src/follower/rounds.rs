@@ -1,12 +1,13 @@
 //! When a follower reads the log from the bucket.
 //!
-//! A round costs at least a window of GETs, and at peak load it downloads every batch about ten times. So no node
-//! reads while a standby's takeover may be starting. The followers that get their stream through a relay, whose number
-//! has no bound, read only when no other way has worked.
+//! A round costs at least a window of GETs, and at peak load it downloads every batch about ten times. So a node
+//! that is behind reads only what no stream delivers, and no node reads while a standby's takeover may be starting. The
+//! followers that get their stream through a relay, whose number has no bound, read only when no other way has worked.
 
 use std::time::Duration;
 
 use slotdb_format::ids::Position;
+use slotdb_format::log::SealedBatch;
 use slotdb_format::time::Instant;
 
 use crate::election::timeouts::Timeouts;
@@ -25,7 +26,11 @@ pub(super) struct RoundInputs {
     pub rank: Option<u32>,
     /// The lease needs a round that starts at this time or later.
     pub acquisition_at: Option<Instant>,
+    /// A process that has just started waits for another node's stream until this time.
+    pub stream_deadline: Instant,
     pub is_leader_slow: bool,
+    /// The link of the last leader is open, although it may be silent.
+    pub has_session: bool,
     pub is_relayed: bool,
     pub is_partitioned: bool,
 }
@@ -35,8 +40,8 @@ pub(super) struct Rounds {
     started_at: Option<Instant>,
     /// The highest position that another node has reported as committed.
     committed_position: Position,
-    /// This node's position, and when it last advanced or was not behind.
-    progress: (Position, Instant),
+    /// When the stream last delivered a batch without a gap, or this node was not behind.
+    progress_at: Instant,
     /// The latest message from a leader or a possible successor.
     pub answered_at: Instant,
 }
@@ -50,6 +55,17 @@ impl Rounds {
         self.answered_at = now;
     }
 
+    /// Passes a streamed batch to `replica`. Returns `false` if it waits for a gap.
+    pub fn accept_batch(&mut self, now: Instant, batch: SealedBatch, replica: &mut Replica) -> bool {
+        self.record_committed(batch.get_head().position);
+        replica.accept_committed(batch);
+        let is_progress = !replica.has_stream_gap();
+        if is_progress {
+            self.progress_at = now;
+        }
+        is_progress
+    }
+
     pub fn run_due_work(
         &mut self,
         now: Instant,
@@ -58,14 +74,25 @@ impl Rounds {
         replica: &mut Replica,
         effects: &mut Effects,
     ) {
-        // Reading costs a slow node more than waiting for the stream, but a node that is cut off gets no stream.
-        let interval =
-            ROUND_INTERVAL + if inputs.is_partitioned { Duration::ZERO } else { timeouts.get_detection_delay() };
-        let position = replica.state.get_position();
-        if position >= self.committed_position || position != self.progress.0 {
-            self.progress = (position, now);
+        let is_behind = replica.state.get_position() < self.committed_position;
+        if !is_behind || replica.is_streamed_batch_next() {
+            self.progress_at = now;
         }
-        if self.is_round_needed(now, inputs, timeouts, position) && !replica.reader.is_reading() {
+        let has_gap = replica.has_stream_gap();
+        let is_stalled = now - self.progress_at >= timeouts.get_takeover_timeout() + timeouts.get_store_timeout();
+        let is_stream_awaited = !has_gap && !effects.poll_deadline(now, inputs.stream_deadline);
+        // A node that is behind would first read the batches that are on their way.
+        let is_catching_up = is_behind && inputs.has_session;
+        let is_leader_timely = inputs.silence.is_none() && !inputs.is_leader_slow;
+        let is_stream_working = (is_catching_up || is_leader_timely) && !has_gap && !is_stalled;
+        // On a saturated link a round may never reach the end of the log, and it takes bandwidth from the stream.
+        if is_stream_awaited || is_stream_working {
+            return replica.reader.cancel_round();
+        }
+        if (is_stalled || self.is_round_needed(now, inputs, timeouts, has_gap)) && !replica.reader.is_reading() {
+            // Reading costs a slow node more than waiting for the stream, but a node that is cut off gets no stream.
+            let interval =
+                ROUND_INTERVAL + if inputs.is_partitioned { Duration::ZERO } else { timeouts.get_detection_delay() };
             let acquisition_at = inputs.acquisition_at.filter(|time| self.started_at < Some(*time));
             let next_at = self.started_at.map_or(now, |started_at| started_at + interval);
             if effects.poll_deadline(now, next_at.min(acquisition_at.unwrap_or(Instant::NEVER))) {
@@ -73,15 +100,9 @@ impl Rounds {
                 replica.reader.start_round(now);
             }
         }
-        // On a saturated link a round may never reach the end of the log, and it takes bandwidth from the stream.
-        if inputs.silence.is_none() && !inputs.is_leader_slow && replica.state.get_position() >= self.committed_position
-        {
-            replica.reader.cancel_round();
-        }
     }
 
-    fn is_round_needed(&self, now: Instant, inputs: &RoundInputs, timeouts: &Timeouts, position: Position) -> bool {
-        let is_behind = position < self.committed_position;
+    fn is_round_needed(&self, now: Instant, inputs: &RoundInputs, timeouts: &Timeouts, has_gap: bool) -> bool {
         let takeover_timeout = timeouts.get_takeover_timeout();
         if !inputs.is_relayed {
             let delay = if inputs.rank.is_some() {
@@ -89,12 +110,11 @@ impl Rounds {
             } else {
                 Duration::ZERO
             };
-            return is_behind || inputs.is_leader_slow || inputs.silence.is_some_and(|silence| silence >= delay);
+            return has_gap || inputs.is_leader_slow || inputs.silence.is_some_and(|silence| silence >= delay);
         }
         let factor = (SUCCESSOR_WAIT_FACTORS.start() + inputs.rank.unwrap_or(0) / 4).min(*SUCCESSOR_WAIT_FACTORS.end());
         // Not even a standby answers a node that is cut off itself.
         let is_isolated = now - self.answered_at >= takeover_timeout;
-        let is_searching = inputs.silence.is_some_and(|silence| silence >= takeover_timeout * factor || is_isolated);
-        is_searching || now - self.progress.1 >= takeover_timeout + timeouts.get_store_timeout()
+        inputs.silence.is_some_and(|silence| silence >= takeover_timeout * factor || is_isolated)
     }
 }

@@ -13,9 +13,11 @@ use slotdb_log::LogTail;
 
 use super::lease_rule::{LeaderActivity, get_acquisition_time, get_upgrade_time};
 use super::lease_watch::LeaseWatch;
+use super::links::Links;
 use crate::clock::LogClock;
 use crate::election::timeouts::Timeouts;
 use crate::replica::Replica;
+use crate::wire::LINK_TIMEOUT;
 
 pub(super) struct Search {
     pub lease: LeaseWatch,
@@ -37,6 +39,8 @@ pub(super) struct Search {
     /// When a process that has just started first reached the end of the log.
     replayed_at: Option<Instant>,
     has_predecessor: bool,
+    /// When the lease's holder, which replays the log, first offered its stream or last delivered the next batch.
+    pub holder_streamed_at: Option<Instant>,
     /// The takeover from this node's predecessor is due.
     pub is_resuming: bool,
 }
@@ -57,6 +61,7 @@ impl Search {
             had_holder_stopped: false,
             replayed_at: None,
             has_predecessor: false,
+            holder_streamed_at: None,
             is_resuming: false,
         }
     }
@@ -99,6 +104,31 @@ impl Search {
             self.activity.seen_at = self.activity.seen_at - std::mem::take(&mut self.startup_duration);
             self.has_predecessor = true;
         }
+    }
+
+    /// Whether this node streams its first replay to the nodes that ping it, so that they need not read the same slots.
+    pub fn is_replaying_as_holder(&self) -> bool {
+        self.is_starting && self.has_predecessor
+    }
+
+    /// Until the result, a process that has just started leaves the log to the lease's holder, which either leads or
+    /// replays it. A holder whose replay stalls costs `LINK_TIMEOUT`.
+    pub fn get_stream_deadline(&self, links: &Links, timeouts: &Timeouts) -> Instant {
+        let holder = self.lease.get_lease().map(|lease| &*lease.address).filter(|address| !address.is_empty());
+        let answer_deadline = self.started_at + timeouts.get_takeover_timeout();
+        match (holder, self.holder_streamed_at) {
+            _ if !self.is_starting => Instant(0),
+            (Some(address), Some(streamed_at)) if !links.is_refused(address) => streamed_at + LINK_TIMEOUT,
+            (Some(address), None) if !links.is_not_leader(address) => answer_deadline,
+            (None, _) if self.lease.get_condition().is_none() => answer_deadline,
+            _ => Instant(0),
+        }
+    }
+
+    /// The time from which a leader's silence can show that it is unreachable. Before the end of the first replay, the
+    /// cluster may only be starting.
+    pub fn get_replay_end(&self) -> Instant {
+        if self.is_starting { Instant::NEVER } else { self.replayed_at.unwrap_or_default() }
     }
 
     /// Whether the last leader was this node's predecessor. No other node has its address, so the lease need not pick one.

@@ -61,6 +61,7 @@ impl Follower {
         );
         Some(TakeoverPlan {
             is_lease_won,
+            stream_windows: self.relay.list_windows(),
             has_spare_capacity: self.slot_rate.is_high,
             put_latency: self.succession.as_ref().map(|succession| succession.put_latency),
             started_below: match &self.succession {

@@ -2,7 +2,7 @@
 
 use slotdb_format::ids::IntentId;
 use slotdb_format::limits::MAX_UNSETTLED_INTENTS;
-use slotdb_format::log::StoredVerdict;
+use slotdb_format::log::{StoredOutcome, StoredVerdict};
 use slotdb_format::model::InvalidInput;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Instant;
@@ -15,6 +15,7 @@ use crate::Output;
 use crate::election::leader_view::LeaderHealth;
 use crate::node::effects::Effects;
 use crate::node::operation::Operation;
+use crate::reads::purge_check::PurgeCheck;
 use crate::replica::Replica;
 
 impl Ingress {
@@ -117,6 +118,14 @@ impl Ingress {
                 }
                 IntentStatus::NotApplied => {
                     pending.lookup = Lookup::NotApplied { state_generation: self.state_generation }
+                }
+                // Such a node would scan the log in the bucket for the entry. A sweep answers once it has caught up.
+                IntentStatus::Decided(verdict)
+                    if self.health != LeaderHealth::Unreachable
+                        && verdict.outcome != StoredOutcome::Committed
+                        && replica.check_purge(verdict.position, now, replica.log_time) == PurgeCheck::Unknown =>
+                {
+                    return Ok(None);
                 }
                 IntentStatus::Decided(verdict) => return Ok(Some(Ok(verdict))),
                 IntentStatus::Discarded => {

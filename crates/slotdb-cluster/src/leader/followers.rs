@@ -13,6 +13,7 @@ use crate::election::timeouts::{PeerDelay, Timeouts};
 use crate::node::effects::Effects;
 use crate::reads::client_clock::{ClientClock, SuspectedPause};
 use crate::replica::Replica;
+use crate::replica::stream::StreamWindow;
 use crate::wire::{AccessReport, CreditGrant, Heartbeat, LINK_TIMEOUT, PeerMessage, STANDBY_COUNT};
 use crate::{Output, PeerLink};
 
@@ -34,7 +35,7 @@ struct FollowerLink {
     message_due_at: Instant,
     ping_interval: Duration,
     delay: PeerDelay,
-    sent_position: Position,
+    window: StreamWindow,
     delivery: Delivery,
     link_delay: LinkDelay,
     /// From its latest load report. It does not depend on how the follower gets the stream.
@@ -65,6 +66,8 @@ pub(super) struct Followers {
     /// In order of arrival, which starts again for a standby that lags. Those without the store are last.
     links: Vec<FollowerLink>,
     min_direct_count: usize,
+    /// See [`crate::follower::TakeoverPlan::stream_windows`].
+    inherited_windows: Vec<(PeerLink, StreamWindow)>,
     commit_times: CommitTimes,
     pub announcer: Announcer,
     /// This node's own tolerance, which is the least that a follower gets.
@@ -88,6 +91,7 @@ impl Followers {
         Self {
             links: Vec::new(),
             min_direct_count,
+            inherited_windows: Vec::new(),
             commit_times: CommitTimes::default(),
             announcer: Announcer::default(),
             tolerance: PeerDelay::new(now).get_tolerance(),
@@ -99,6 +103,10 @@ impl Followers {
             checkpoint_timeout: CHECKPOINT_TIMEOUT,
             is_duty_declined: false,
         }
+    }
+
+    pub fn with_stream_windows(self, inherited_windows: Vec<(PeerLink, StreamWindow)>) -> Self {
+        Self { inherited_windows, ..self }
     }
 
     pub fn get_count(&self) -> usize {
@@ -113,8 +121,14 @@ impl Followers {
         self.links.iter().any(|follower| follower.link == link)
     }
 
-    pub fn get_standby_link(&self, now: Instant) -> Option<PeerLink> {
+    fn get_standby_link(&self, now: Instant) -> Option<PeerLink> {
         self.iter_ranked(now).next().map(|follower| follower.link)
+    }
+
+    /// The standby's link, unless its stream waits for the window, which announcements would bypass.
+    pub fn find_announcement_link(&self, now: Instant, replica: &Replica) -> Option<PeerLink> {
+        let standby = self.iter_ranked(now).next()?;
+        (!standby.window.has_unsent_batches(replica)).then_some(standby.link)
     }
 
     /// The standby's address if it would take over at once and alone, and has the store.
@@ -174,6 +188,7 @@ impl Followers {
     ) {
         let index = self.links.iter().position(|follower| follower.link == link).unwrap_or_else(|| {
             let delivery = Delivery::default();
+            let inherited = self.inherited_windows.iter().find(|(inherited_link, _)| *inherited_link == link);
             let follower = FollowerLink {
                 link,
                 address,
@@ -181,7 +196,7 @@ impl Followers {
                 message_due_at: now,
                 ping_interval,
                 delay: PeerDelay::new(now),
-                sent_position: position,
+                window: inherited.map(|(_, window)| *window).unwrap_or_default(),
                 delivery,
                 link_delay: LinkDelay::default(),
                 queueing_delay: None,
@@ -202,8 +217,9 @@ impl Followers {
         let candidates = self.list_relay_candidates(now, &self.links[index]);
         let follower = &mut self.links[index];
         if follower.delivery.relay.is_some() {
-            follower.sent_position = position;
+            follower.window = StreamWindow::default();
         }
+        follower.window.record_applied(position);
         follower.link_delay.record_position(now, position, &self.commit_times);
         follower.delivery.record_position(now, position, committed);
         follower.delivery.select_relay(now, &candidates);
@@ -352,17 +368,14 @@ impl Followers {
             .for_each(|follower| (follower.sent_rank, follower.answered_ping_sent_at) = (Some(rank), ping_sent_at));
     }
 
-    /// Sends each follower the committed batches in memory that it lacks. It reads older ones from the bucket.
+    /// Sends each follower that has no relay the committed batches that it lacks.
     pub fn stream_batches(&mut self, replica: &Replica, progress: WriterProgress, effects: &mut Effects) {
-        let position = replica.state.get_position();
-        let is_due =
-            |follower: &&mut FollowerLink| follower.delivery.relay.is_none() && follower.sent_position < position;
-        for follower in self.links.iter_mut().filter(is_due) {
-            for batch in replica.iter_backlog(std::mem::replace(&mut follower.sent_position, position)) {
+        for follower in self.links.iter_mut().filter(|follower| follower.delivery.relay.is_none()) {
+            follower.window.send_batches(replica, |batch| {
                 let message =
                     self.announcer.create_commit_message(follower.link, batch, progress.cursor, progress.next_slot);
                 effects.send(follower.link, message);
-            }
+            });
         }
     }
 

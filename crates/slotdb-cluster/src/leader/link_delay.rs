@@ -42,8 +42,8 @@ impl LinkDelay {
         let get_age = |index: usize| commits.0.get(index).map(|(_, committed_at)| now - *committed_at);
         let upper_bound = next_index.checked_sub(1).and_then(get_age);
         self.shortest_round_trip = self.shortest_round_trip.into_iter().chain(upper_bound).min();
-        let sample =
-            get_age(next_index).zip(self.shortest_round_trip).map(|(age, shortest)| age.saturating_sub(shortest));
+        // A follower that has yet to reach this leader's first commit has no upper bound, and the longest queue.
+        let sample = get_age(next_index).map(|age| age.saturating_sub(self.shortest_round_trip.unwrap_or_default()));
         self.samples = [sample.unwrap_or_default(), self.samples[0]];
     }
 }
@@ -66,6 +66,16 @@ mod tests {
             link.get_delay().as_millis()
         });
         assert_eq!(delays_ms, [0, 0, 0, 0, 0, 0, 59, 0]);
+    }
+
+    #[test]
+    fn follower_that_lacks_the_first_commit_has_its_age_as_the_delay() {
+        let (mut commits, mut link) = (CommitTimes::default(), LinkDelay::default());
+        commits.record_commit(Instant(0), Position(1000));
+        for time_ms in [300, 350] {
+            link.record_position(Instant(time_ms * 1000), Position(10), &commits);
+        }
+        assert_eq!(link.get_delay().as_millis(), 300);
     }
 
     #[test]

@@ -102,7 +102,7 @@ impl Leader {
             scheduler: SchedulerLink::start_scheduler(now, config.tuning.get_scheduler_limits(), effects),
             credits: CreditControl::new(now, credit_limit),
             fold: FoldTask::new(config.tuning.is_fold_timely()),
-            followers: Followers::new(now, config.tuning.min_direct_followers),
+            followers: Followers::new(now, config.tuning.min_direct_followers).with_stream_windows(plan.stream_windows),
             put_silence: StoreSilence::default(),
             routes: StoreAccess { has_peer_route: true, ..StoreAccess::default() },
             is_blocked: false,
@@ -259,8 +259,9 @@ impl Leader {
         };
         let progress = self.get_follower_progress(now, link);
         self.followers.record_ping(now, link, (address, interval), position, replica.state.get_position());
-        self.followers.stream_batches(replica, progress, effects);
+        // A node that has heard no heartbeat reads the same batches from the bucket.
         self.followers.send_heartbeat(now, (link, sent_at), &self.config.address, progress, timeouts, effects);
+        self.followers.stream_batches(replica, progress, effects);
     }
 
     pub fn record_queueing_delay(&mut self, link: PeerLink, delay: Duration) {
@@ -480,7 +481,7 @@ impl Leader {
         let writer = self.epoch.log.get_writer_mut();
         let barriers = writer.map(|writer| self.barriers.run_due_work(now, writer, replica, effects));
         if let Some(writer) = self.epoch.log.get_writer().filter(|writer| writer.is_active()) {
-            let standby_link = self.followers.get_standby_link(now);
+            let standby_link = self.followers.find_announcement_link(now, replica);
             self.followers.announcer.announce_batches(standby_link, writer, effects);
         }
         let delays = HedgeDelays::new(&effects.store_latency.get, &effects.store_latency.put);

@@ -142,6 +142,7 @@ impl Node {
         match &mut self.role {
             Role::Follower(follower) => {
                 follower.is_unfit = access.is_unfit();
+                follower.forwarded_cost = self.ingress.credits.get_base_class_cost();
                 // A drained successor must not hand the leadership back to the node that was blocked.
                 let is_last_choice = follower.is_unfit || self.is_drained || now < access.blocked_until;
                 follower.report_store_loss(is_last_choice, &mut self.effects);

@@ -5,6 +5,7 @@
 pub(crate) mod announcements;
 pub(crate) mod decode_job;
 pub(crate) mod replay;
+pub(crate) mod stream;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -68,6 +69,7 @@ pub(super) struct Replica {
     pub mirror: crate::mirror::limits::MirrorLimits,
     /// The last step did not drain the tail.
     is_replaying: bool,
+    has_led: bool,
     tuning: NodeTuning,
     /// The most recently applied batches.
     backlog: BatchQueue,
@@ -108,6 +110,7 @@ impl Replica {
             has_heard_leader: false,
             mirror: Default::default(),
             is_replaying: false,
+            has_led: false,
             tuning,
             backlog: BatchQueue::default(),
             ahead: BatchQueue::default(),
@@ -146,12 +149,22 @@ impl Replica {
 
     /// A new leader has every committed batch, so it drops the streamed ones that still wait for a gap.
     pub fn discard_streamed(&mut self) {
-        self.ahead = BatchQueue::default();
+        (self.ahead, self.has_led) = (BatchQueue::default(), true);
     }
 
     pub fn is_streamed_batch_next(&self) -> bool {
-        let next = self.ahead.batches.front().filter(|_| !self.is_suspended);
+        let next = self.ahead.batches.front().filter(|_| !self.is_suspended && !self.is_first_stream_paused());
         next.is_some_and(|batch| batch.encoded.header.previous_position <= self.state.get_position())
+    }
+
+    /// Until a follower is first current, its stream stands for a replay, and has the same limit.
+    fn is_first_stream_paused(&self) -> bool {
+        !self.has_led && self.current_at.is_none() && self.is_memory_above(self.tuning.max_replayed_state_bytes)
+    }
+
+    /// Whether streamed batches wait for earlier ones, which their sender no longer had in memory.
+    pub fn has_stream_gap(&self) -> bool {
+        self.ahead.batches.front().is_some_and(|next| next.encoded.header.previous_position > self.state.get_position())
     }
 
     /// A layer is sealed only between steps, and a few small batches can reference more than a flush should hold in memory.

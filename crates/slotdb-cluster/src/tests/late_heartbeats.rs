@@ -1,8 +1,10 @@
-//! When late heartbeats make a follower tell its clients to leave.
+//! When late heartbeats make a follower tell its clients to leave, and when it bypasses the link.
 
 use std::time::Duration;
 
 use slotdb_format::ids::ConnectionId;
+use slotdb_format::model::{Insert, Operation};
+use slotdb_format::store::ObjectName;
 use slotdb_format::wire::{ClientRequest, ClientResponse, MAX_CREDIT_LIMIT, Placement};
 
 use super::script::{LEADER, OWN_ADDRESS, Peer, Script, create_cursor};
@@ -56,4 +58,22 @@ fn stall_of_the_follower_moves_no_client() {
         send_heartbeat(&mut script, round_trip_ms, MAX_CREDIT_LIMIT);
     }
     assert!(!has_advised_leave(&script));
+}
+
+#[test]
+fn follower_whose_own_writes_may_be_the_queue_copies_them_to_the_inbox_later() {
+    for (write_count, max_round_trip_ms, expected) in [(1, 2500, true), (8000, 2500, false), (8000, 9000, true)] {
+        let mut script = create_follower();
+        for round_trip_ms in (0..max_round_trip_ms).step_by(10) {
+            send_heartbeat(&mut script, round_trip_ms, MAX_CREDIT_LIMIT);
+            for sequence in (0..write_count).filter(|_| round_trip_ms == 0) {
+                script.submit_operation(
+                    sequence,
+                    Operation::Insert(Insert::new("orders", sequence as i64, vec![7; 200])),
+                );
+            }
+        }
+        let has_inbox_put = script.put_names.iter().any(|name| matches!(name, ObjectName::Inbox(_)));
+        assert_eq!(has_inbox_put, expected, "{write_count} writes at {max_round_trip_ms} ms");
+    }
 }

@@ -3,10 +3,12 @@
 use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, Sequence, WriterId};
 use slotdb_format::log::SealedBatch;
 use slotdb_format::model::*;
+use slotdb_format::store::ObjectName;
 use slotdb_format::wire::{ClientRequest, ClientResponse};
 use slotdb_txn::{Checkpoint, Sequencer, State};
 
-use super::script::{OWN_ADDRESS, Script, create_cursor};
+use super::script::{LEADER, OWN_ADDRESS, Peer, Script, create_cursor};
+use crate::wire::{Heartbeat, PeerMessage};
 use crate::{Input, Output};
 
 #[derive(Debug, PartialEq)]
@@ -123,9 +125,29 @@ fn node_that_may_have_missed_a_purge_repeats_no_results_or_row_from_memory() {
     let mut script = create_follower(create_writes());
     script.run_for(5000);
     assert_eq!([1, 2, 3].map(|sequence| repeat_write(&mut script, sequence)), [const { Some(Source::Memory) }; 3]);
-    script.stall_node(5000);
+    script.hanging_name = Some(ObjectName::Floor);
+    // The node is no standby, loses its leader, and completes no round of reading.
+    let heartbeat = Heartbeat { rank: 2, cursor: Some(create_cursor()), ..Heartbeat::default() };
+    script.set_peer(LEADER, Peer::Paused);
+    script.send_from(LEADER, PeerMessage::Heartbeat(heartbeat.into()));
+    script.run_for(5000);
     let expected = [Source::Memory, Source::Bucket, Source::Bucket].map(Some);
     assert_eq!([1, 2, 3].map(|sequence| repeat_write(&mut script, sequence)), expected);
+}
+
+/// A lookup in the bucket scans every slot since the checkpoint.
+#[test]
+fn stale_node_that_has_a_leader_repeats_results_and_rows_once_it_is_current() {
+    let mut script = create_follower(create_writes());
+    script.run_for(5000);
+    script.stall_node(5000);
+    assert_eq!([1, 2, 3].map(|sequence| repeat_write(&mut script, sequence)), [Some(Source::Memory), None, None]);
+    script.run_for(600);
+    assert!(
+        matches!(script.responses[..], [ClientResponse::DecidedWithResults { .. }, ClientResponse::Decided { .. }]),
+        "{:?}",
+        script.responses
+    );
 }
 
 #[test]

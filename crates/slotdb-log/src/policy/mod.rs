@@ -106,13 +106,15 @@ pub(crate) struct Pacer {
 impl Pacer {
     pub fn new(policy: SlotPolicy) -> Self {
         let interval_range = policy.slot_interval..=policy.max_slot_wait.max(policy.slot_interval);
+        // The first estimate may be that of a link which a replay has filled, and more repeats would fill it again.
+        let budget_latency = policy.initial_put_latency.min(SlotPolicy::default().initial_put_latency);
         Self {
             policy,
             is_link_queueing: false,
             load: LoadEstimator::default(),
             puts: PutLatency::new(policy.initial_put_latency),
             size_cost: SizeCost::new(),
-            budget: RepeatBudget::new(policy.get_max_bytes_in(policy.initial_put_latency), interval_range),
+            budget: RepeatBudget::new(policy.get_max_bytes_in(budget_latency), interval_range),
             last_slot_at: None,
             last_burst_at: None,
             last_success_at: Instant(0),

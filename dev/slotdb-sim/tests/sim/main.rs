@@ -1,6 +1,7 @@
 //! Simulation, model checking and decoder tests.
 
 mod abort_list;
+mod catch_up;
 mod client_backlogs;
 mod clocks;
 mod compaction;

@@ -1,0 +1,80 @@
+//! The requests to the store that nodes need to catch up, after a pause and after a restart of one or of all.
+
+use std::time::Duration;
+
+use slotdb_format::model::Route;
+use slotdb_format::wire::NodeRole;
+use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
+use slotdb_sim::workload::create_order;
+
+use crate::failover::{SECOND, start_cluster};
+use crate::seed_runner::check_seeds;
+
+const RESTART: NodeFault = NodeFault::Kill { downtime: SECOND, closes_sockets: true };
+
+/// The log has 15 s of slots and no checkpoint. A node applies one batch in each step, so it is often behind.
+fn start_with_long_log(seed: u64, node_count: usize) -> (Simulation, usize) {
+    let mut scenario = Scenario::new_healthy(seed, node_count);
+    for tuning in scenario.nodes.iter_mut().map(|node| &mut node.tuning) {
+        (tuning.layer_age, tuning.apply_step_bytes) = (600 * SECOND, 0);
+    }
+    let (mut simulation, leader_index) = start_cluster(scenario);
+    simulation.run_for(12 * SECOND).unwrap();
+    (simulation, leader_index)
+}
+
+/// Runs until each of `node_indexes` has answered a new write, and returns the slot GETs and the inbox PUTs meanwhile.
+fn count_recovery_requests(simulation: &mut Simulation, node_indexes: impl IntoIterator<Item = usize>) -> (u64, u64) {
+    let before = simulation.get_statistics();
+    simulation.run_scripts(node_indexes, |index| vec![create_order(index as i64, 0, Route::Log)]).unwrap();
+    let after = simulation.get_statistics();
+    assert_eq!(after.refused_count, before.refused_count);
+    (after.slot_read_count - before.slot_read_count, after.inbox_write_count - before.inbox_write_count)
+}
+
+#[test]
+fn follower_that_hears_the_leader_catches_up_without_the_bucket() {
+    for fault in [RESTART, NodeFault::Pause(SECOND)] {
+        let count_requests = |seed| {
+            let (mut simulation, leader_index) = start_with_long_log(seed, 3);
+            let node_index = (leader_index + 1 + seed as usize % 2) % 3;
+            simulation.inject_fault(Fault::Node(Target::Node(node_index), fault));
+            simulation.run_for(SECOND - Duration::from_millis(1)).unwrap();
+            count_recovery_requests(&mut simulation, [node_index])
+        };
+        // The leader's probes are slot reads too. One round reads a window of 64.
+        check_seeds(0..6, count_requests, |&(read_count, inbox_count)| read_count < 64 && inbox_count == 0);
+    }
+}
+
+#[test]
+fn nodes_that_restart_together_replay_the_log_once() {
+    let count_requests = |seed| {
+        [1, 12].map(|restarted_count| {
+            let (mut simulation, leader_index) = start_with_long_log(seed, 12);
+            let node_indexes = (0..12).map(|offset| (leader_index + offset) % 12);
+            for (offset, node_index) in node_indexes.clone().enumerate() {
+                let downtime = if offset < restarted_count { SECOND } else { 600 * SECOND };
+                let kill = NodeFault::Kill { downtime, closes_sockets: true };
+                simulation.inject_fault(Fault::Node(Target::Node(node_index), kill));
+            }
+            simulation.run_for(SECOND - Duration::from_millis(1)).unwrap();
+            count_recovery_requests(&mut simulation, node_indexes.take(restarted_count))
+        })
+    };
+    check_seeds(0..3, count_requests, |&[(single_count, _), (all_count, inbox_count)]| {
+        single_count > 500 && all_count < 2 * single_count && inbox_count == 0
+    });
+}
+
+#[test]
+fn restarted_nodes_do_not_wait_for_a_former_leader_that_cannot_read_the_log() {
+    let measure_recovery = |seed| {
+        let (mut simulation, leader_index) = start_with_long_log(seed, 3);
+        simulation.inject_fault(Fault::Node(Target::AllNodes, RESTART));
+        simulation.inject_fault(Fault::Node(Target::Node(leader_index), NodeFault::FailRequests("GET log")));
+        simulation.run_for(6 * SECOND).unwrap();
+        simulation.list_nodes(NodeRole::Leader).iter().any(|index| *index != leader_index)
+    };
+    check_seeds(0..4, measure_recovery, |has_other_leader| *has_other_leader);
+}
