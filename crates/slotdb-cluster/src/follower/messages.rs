@@ -45,8 +45,8 @@ impl Follower {
         }
         if self.relay.get_subscription_link() == Some(link) {
             self.rounds.record_answer(now);
-            if let PeerMessage::Committed { batch, .. } = message {
-                self.rounds.accept_batch(now, batch, replica);
+            if let PeerMessage::Committed { batch, cursor, .. } = message {
+                self.rounds.accept_batch(now, (batch, cursor), replica);
             } else {
                 self.relay.record_renewal_answer();
             }
@@ -64,10 +64,9 @@ impl Follower {
             PeerMessage::Barrier(barrier, keys) => return Some(FollowerEvent::Barrier(barrier, keys)),
             PeerMessage::Members(members) if self.is_following(link) => return Some(FollowerEvent::Members(members)),
             PeerMessage::Committed { batch, cursor, .. } => {
-                if self.rounds.accept_batch(now, batch, replica) {
+                if self.rounds.accept_batch(now, (batch, cursor), replica) {
                     self.search.iter_mut().for_each(|search| search.holder_streamed_at = Some(now));
                 }
-                cursor.inspect(|cursor| replica.reader.tail.adopt_resume_slot(cursor));
             }
             PeerMessage::Subscribed => {
                 self.search.iter_mut().for_each(|search| _ = search.holder_streamed_at.get_or_insert(now))

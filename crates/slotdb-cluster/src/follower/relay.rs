@@ -136,8 +136,9 @@ impl Relay {
             effects.push(Output::Disconnect(expired.link));
         }
         for subscriber in &mut self.subscribers {
-            subscriber.window.send_batches(replica, |batch| {
-                let message = PeerMessage::Committed { batch: batch.clone(), cursor: None, next_slot: SlotNumber(0) };
+            subscriber.window.send_batches(replica, |batch, cursor| {
+                let cursor = cursor.map(Box::new);
+                let message = PeerMessage::Committed { batch: batch.clone(), cursor, next_slot: SlotNumber(0) };
                 effects.send(subscriber.link, message);
             });
         }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use slotdb_format::ids::Position;
-use slotdb_format::log::SealedBatch;
+use slotdb_format::log::{LogCursor, SealedBatch};
 use slotdb_format::time::Instant;
 
 use crate::election::timeouts::Timeouts;
@@ -56,9 +56,15 @@ impl Rounds {
     }
 
     /// Passes a streamed batch to `replica`. Returns `false` if it waits for a gap.
-    pub fn accept_batch(&mut self, now: Instant, batch: SealedBatch, replica: &mut Replica) -> bool {
+    pub fn accept_batch(
+        &mut self,
+        now: Instant,
+        (batch, cursor): (SealedBatch, Option<Box<LogCursor>>),
+        replica: &mut Replica,
+    ) -> bool {
         self.record_committed(batch.get_head().position);
         replica.accept_committed(batch);
+        cursor.inspect(|cursor| replica.reader.tail.adopt_resume_slot(cursor));
         let is_progress = !replica.has_stream_gap();
         if is_progress {
             self.progress_at = now;

@@ -66,7 +66,7 @@ pub(super) struct Followers {
     /// In order of arrival, which starts again for a standby that lags. Those without the store are last.
     links: Vec<FollowerLink>,
     min_direct_count: usize,
-    /// See [`crate::follower::TakeoverPlan::stream_windows`].
+    /// See [`crate::follower::TakeoverPlan::stream_windows`]. Each stays until its follower has been sent every batch.
     inherited_windows: Vec<(PeerLink, StreamWindow)>,
     commit_times: CommitTimes,
     pub announcer: Announcer,
@@ -128,7 +128,7 @@ impl Followers {
     /// The standby's link, unless its stream waits for the window, which announcements would bypass.
     pub fn find_announcement_link(&self, now: Instant, replica: &Replica) -> Option<PeerLink> {
         let standby = self.iter_ranked(now).next()?;
-        (!standby.window.has_unsent_batches(replica)).then_some(standby.link)
+        (!standby.window.has_unsent_batches(replica.state.get_position())).then_some(standby.link)
     }
 
     /// The standby's address if it would take over at once and alone, and has the store.
@@ -214,7 +214,11 @@ impl Followers {
         follower.delay.record_delay(now, now - follower.ping_due_at);
         (follower.ping_interval, follower.ping_due_at) = (ping_interval, now + ping_interval);
         follower.message_due_at = follower.ping_due_at;
-        let candidates = self.list_relay_candidates(now, &self.links[index]);
+        // After a restart of all nodes, a relay may be further behind than its subscriber.
+        let has_unsent_batches = follower.window.has_unsent_batches(committed);
+        self.inherited_windows.retain(|(inherited_link, _)| *inherited_link != link || has_unsent_batches);
+        let is_inherited = self.inherited_windows.iter().any(|(inherited_link, _)| *inherited_link == link);
+        let candidates = if is_inherited { Vec::new() } else { self.list_relay_candidates(now, &self.links[index]) };
         let follower = &mut self.links[index];
         if follower.delivery.relay.is_some() {
             follower.window = StreamWindow::default();
@@ -371,9 +375,9 @@ impl Followers {
     /// Sends each follower that has no relay the committed batches that it lacks.
     pub fn stream_batches(&mut self, replica: &Replica, progress: WriterProgress, effects: &mut Effects) {
         for follower in self.links.iter_mut().filter(|follower| follower.delivery.relay.is_none()) {
-            follower.window.send_batches(replica, |batch| {
-                let message =
-                    self.announcer.create_commit_message(follower.link, batch, progress.cursor, progress.next_slot);
+            follower.window.send_batches(replica, |batch, past_cursor| {
+                let cursor = past_cursor.or(progress.cursor);
+                let message = self.announcer.create_commit_message(follower.link, batch, cursor, progress.next_slot);
                 effects.send(follower.link, message);
             });
         }

@@ -24,6 +24,7 @@ use crate::node::older_format::OlderFormat;
 use crate::node::operation::Operation;
 use crate::replica::announcements::Announcements;
 use crate::replica::replay::{NextBatch, Replay};
+use crate::replica::stream::PastCursors;
 
 /// About 16 s of a busy log, which reaches back past the last checkpoint.
 const MAX_QUEUED_BATCHES: usize = 16_384;
@@ -73,6 +74,7 @@ pub(super) struct Replica {
     tuning: NodeTuning,
     /// The most recently applied batches.
     backlog: BatchQueue,
+    past_cursors: PastCursors,
     /// Streamed batches that wait for a gap to be read from the bucket.
     ahead: BatchQueue,
     /// Applied batches whose verdicts have not been sent yet.
@@ -113,6 +115,7 @@ impl Replica {
             has_led: false,
             tuning,
             backlog: BatchQueue::default(),
+            past_cursors: PastCursors::default(),
             ahead: BatchQueue::default(),
             unanswered: VecDeque::new(),
             offered_checkpoint: None,
@@ -242,6 +245,7 @@ impl Replica {
             self.zonal_position = batch.get_head().position;
         }
         self.unanswered.push_back(batch.batch.clone());
+        self.past_cursors.record_cursor(self.get_cursor());
         self.backlog.push(batch, self.tuning.backlog_bytes);
     }
 

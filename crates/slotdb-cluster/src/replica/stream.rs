@@ -3,10 +3,11 @@
 //! What a follower lacks stays in the sender's backlog and not on the link. So heartbeats do not wait behind it, and a
 //! batch that the follower gets from the bucket or skips with a checkpoint is never sent.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use slotdb_format::ids::Position;
-use slotdb_format::log::SealedBatch;
+use slotdb_format::log::{LogCursor, SealedBatch};
 
 use super::Replica;
 
@@ -14,6 +15,27 @@ use super::Replica;
 const WINDOW_DURATION: Duration = Duration::from_secs(1);
 /// This fraction of a step may always be in flight, so a sparse log takes few round trips.
 const MIN_WINDOW_DIVISOR: usize = 4;
+
+/// At the highest rate of slots, these reach back about as far as the backlog.
+const MAX_PAST_CURSORS: usize = 256;
+
+/// This node's cursor after some of its batches, one for each window of slots. They move the resume slot of a follower
+/// that is catching up, which would otherwise read every slot since its checkpoint if its stream failed.
+#[derive(Default)]
+pub(super) struct PastCursors(VecDeque<LogCursor>);
+
+impl PastCursors {
+    pub fn record_cursor(&mut self, cursor: LogCursor) {
+        if self.0.back().is_none_or(|last| cursor.resume_slot > last.resume_slot + u64::from(cursor.window)) {
+            self.0.push_back(cursor);
+            self.0.drain(..self.0.len().saturating_sub(MAX_PAST_CURSORS));
+        }
+    }
+
+    fn find_cursor(&self, position: Position) -> Option<LogCursor> {
+        self.0.binary_search_by_key(&position, |cursor| cursor.head.position).ok().map(|index| self.0[index])
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct StreamWindow {
@@ -27,13 +49,14 @@ impl StreamWindow {
         (self.applied_position, self.sent_position) = (position, self.sent_position.max(position));
     }
 
-    pub fn has_unsent_batches(&self, replica: &Replica) -> bool {
-        self.sent_position < replica.state.get_position()
+    pub fn has_unsent_batches(&self, committed_position: Position) -> bool {
+        self.sent_position < committed_position
     }
 
-    /// Passes the batches in memory that the window allows to `send_batch`. The follower reads older ones from the bucket.
-    pub fn send_batches(&mut self, replica: &Replica, mut send_batch: impl FnMut(&SealedBatch)) {
-        if !self.has_unsent_batches(replica) {
+    /// Passes the batches in memory that the window allows to `send_batch`, some with the cursor after them.
+    /// The follower reads older ones from the bucket.
+    pub fn send_batches(&mut self, replica: &Replica, mut send_batch: impl FnMut(&SealedBatch, Option<LogCursor>)) {
+        if !self.has_unsent_batches(replica.state.get_position()) {
             return;
         }
         let (mut end_time, mut byte_count) = (None, 0);
@@ -46,7 +69,7 @@ impl StreamWindow {
             byte_count += batch.encoded.payload.len();
             if head.position > self.sent_position {
                 self.sent_position = head.position;
-                send_batch(batch);
+                send_batch(batch, replica.past_cursors.find_cursor(head.position));
             }
         }
     }
@@ -83,7 +106,7 @@ mod tests {
         applied_positions.map(|position| {
             let mut positions = Vec::new();
             window.record_applied(Position(position));
-            window.send_batches(&replica, |batch| positions.push(batch.get_head().position.0));
+            window.send_batches(&replica, |batch, _| positions.push(batch.get_head().position.0));
             positions.first().copied().zip(positions.last().copied())
         })
     }

@@ -54,7 +54,9 @@ fn nodes_that_restart_together_replay_the_log_once() {
             let (mut simulation, leader_index) = start_with_long_log(seed, 12);
             let node_indexes = (0..12).map(|offset| (leader_index + offset) % 12);
             for (offset, node_index) in node_indexes.clone().enumerate() {
-                let downtime = if offset < restarted_count { SECOND } else { 600 * SECOND };
+                // A node reads the log itself for as long as the former leader refuses connections.
+                let delay = if offset == 0 { Duration::ZERO } else { SECOND / 10 };
+                let downtime = if offset < restarted_count { SECOND + delay } else { 600 * SECOND };
                 let kill = NodeFault::Kill { downtime, closes_sockets: true };
                 simulation.inject_fault(Fault::Node(Target::Node(node_index), kill));
             }
@@ -77,4 +79,24 @@ fn restarted_nodes_do_not_wait_for_a_former_leader_that_cannot_read_the_log() {
         simulation.list_nodes(NodeRole::Leader).iter().any(|index| *index != leader_index)
     };
     check_seeds(0..4, measure_recovery, |has_other_leader| *has_other_leader);
+}
+
+#[test]
+fn follower_whose_stream_fails_reads_only_the_slots_that_it_lacks() {
+    let count_reads = |seed| {
+        [1, 9].map(|streamed_tenths| {
+            let (mut simulation, leader_index) = start_with_long_log(seed, 3);
+            let node_index = (leader_index + 1) % 3;
+            let end_position = simulation.get_node_status(leader_index).unwrap().position;
+            simulation.inject_fault(Fault::Node(Target::Node(node_index), RESTART));
+            let get_position =
+                |simulation: &Simulation| simulation.get_node_status(node_index).map(|status| status.position.0);
+            while get_position(&simulation) < Some(end_position.0 * streamed_tenths / 10) {
+                simulation.run_for(Duration::from_millis(1)).unwrap();
+            }
+            simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::BlockPathTo(node_index)));
+            count_recovery_requests(&mut simulation, [node_index]).0
+        })
+    };
+    check_seeds(0..3, count_reads, |&[early_count, late_count]| late_count + 300 < early_count);
 }
