@@ -96,6 +96,9 @@ impl RouteSelector {
             access.is_direct_route_lost |= state.is_direct_route_lost(now, self.direct_answer_at);
             if class.is_regional() && matches!(class.method, Method::Get | Method::List) {
                 access.read_silence = access.read_silence.max(state.silence.get_observed_duration(now));
+                if class.method == Method::Get {
+                    access.get_silence = access.get_silence.max(state.silence.get_observed_duration(now));
+                }
                 if class.method == Method::Get && &*class.directory == "tables" {
                     // Reads that are as slow as the latest answered one must not be refused.
                     let (silence, latency) = (state.silence.get_duration(now), state.latest_latency);

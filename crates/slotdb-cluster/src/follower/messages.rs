@@ -64,8 +64,9 @@ impl Follower {
             PeerMessage::Barrier(barrier, keys) => return Some(FollowerEvent::Barrier(barrier, keys)),
             PeerMessage::Members(members) if self.is_following(link) => return Some(FollowerEvent::Members(members)),
             PeerMessage::Committed { batch, cursor, .. } => {
-                if self.rounds.accept_batch(now, (batch, cursor), replica) {
-                    self.search.iter_mut().for_each(|search| search.holder_streamed_at = Some(now));
+                let is_progress = self.rounds.accept_batch(now, (batch, cursor), replica);
+                if let Some(search) = self.search.as_mut().filter(|_| is_progress) {
+                    search.holder_streamed_at = Some(now);
                 }
             }
             PeerMessage::Subscribed => {

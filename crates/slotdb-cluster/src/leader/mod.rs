@@ -72,7 +72,7 @@ pub(super) struct Leader {
     pub routes: StoreAccess,
     /// As in [`crate::wire::Heartbeat`].
     pub is_blocked: bool,
-    /// How long a class of its reads has had no answer on any route. Zero below the silence limit.
+    /// How long a class of the reads that its writes need has had no answer on any route. Zero below the silence limit.
     pub blocked_duration: Duration,
     log_time: Timestamp,
     /// The highest value that this node's estimate of log time has had while it was current and the sequencer ran.
@@ -165,6 +165,10 @@ impl Leader {
     pub fn change_mirror(&mut self, setting: slotdb_format::model::MirrorSetting) -> bool {
         let is_ready = self.is_active() && self.fold.is_recovered;
         is_ready.then(|| self.scheduler.change_mirror(setting)).is_some()
+    }
+
+    pub fn are_writes_awaiting_listing(&self) -> bool {
+        !self.fold.is_recovered && self.fold.listings.is_listing_needed()
     }
 
     pub fn get_follower_count(&self) -> usize {

@@ -36,6 +36,11 @@ impl TakeoverListings {
         self.awaited_at = Some(now);
     }
 
+    /// Whether `direct-path` cannot release the writes.
+    pub fn is_listing_needed(&self) -> bool {
+        self.is_stopped || self.is_path_open || self.predecessor_slot.is_none()
+    }
+
     pub fn run_due_work(&mut self, now: Instant, log_time: Timestamp, effects: &mut Effects) {
         if let Some(awaited_at) = self.awaited_at
             && !self.is_stopped

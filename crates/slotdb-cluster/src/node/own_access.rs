@@ -112,7 +112,10 @@ impl Node {
         (access.is_store_lost, access.are_tables_lost, access.is_impaired) = (is_lost, are_tables_lost, is_impaired);
         // A new candidate has no members yet.
         let is_new = matches!(&self.role, Role::Leader(leader) if now - leader.get_start_time() < self.timeouts.get_store_timeout());
-        let blocked_duration = if are_reads_lost && !is_new { routes.read_silence } else { Duration::ZERO };
+        // Listings that may fail everywhere are no reason for a takeover unless writes wait for one.
+        let needs_listing = matches!(&self.role, Role::Leader(leader) if leader.are_writes_awaiting_listing());
+        let needed_silence = if needs_listing { routes.read_silence } else { routes.get_silence };
+        let blocked_duration = if is_too_long(needed_silence) && !is_new { needed_silence } else { Duration::ZERO };
         let has_untried_peer = routes.unreachable_peers.iter().any(|(_, failure_age)| *failure_age < blocked_duration);
         let is_blocked = is_class_lost && !routes.has_peer_route && !is_new;
         if routes.silence >= self.timeouts.get_commit_timeout() {

@@ -137,6 +137,19 @@ fn only_follower_that_can_read_the_tables_leads_if_no_request_reaches_it_even_if
     }
 }
 
+#[test]
+fn follower_that_no_request_reaches_deposes_nobody_while_all_listings_fail() {
+    let count_epochs = |seed: u64| {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
+        let silent_index = (leader_index + 1 + seed as usize % 2) % 3;
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("LIST")));
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::SilenceRequestsTo(silent_index)));
+        simulation.run_for(20 * SECOND).unwrap();
+        simulation.get_statistics().epoch_count
+    };
+    check_seeds(0..4, count_epochs, |epoch_count| *epoch_count == 1);
+}
+
 /// The leader's log advances, and only its followers learn that its reads fail.
 #[test]
 #[should_panic(expected = "the node that can read the tables does not lead")]
