@@ -28,7 +28,7 @@ pub(crate) struct LoadSample {
     /// How long messages queue on the way between the leader and a follower, and back.
     pub link_delay: Duration,
     pub put_latency: Duration,
-    /// Checkpoints or costly submissions hold three quarters of the memory that they may.
+    /// Checkpoints or costly submissions hold three quarters of the memory that they may, or loads all of theirs.
     pub is_memory_low: bool,
 }
 

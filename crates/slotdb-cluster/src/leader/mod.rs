@@ -378,6 +378,7 @@ impl Leader {
                     link_delay: self.followers.get_link_delay(now),
                     put_latency: effects.store_latency.put.get_typical(),
                     is_memory_low: backlog.is_nearly_full
+                        || backlog.are_loads_full
                         || replica.is_memory_above(self.config.tuning.max_memory_state_bytes / 4 * 3),
                 };
                 self.credits.record_sample(now, sample);

@@ -320,7 +320,10 @@ mod tests {
         let mut link = start_link();
         let tokens = [(true, false), (true, true), (true, false), (false, false), (false, false)].map(
             |(is_nearly_full, has_overflowed)| {
-                link.record_progress(QueuedBytes::default(), BacklogStatus { is_nearly_full, has_overflowed });
+                link.record_progress(
+                    QueuedBytes::default(),
+                    BacklogStatus { is_nearly_full, has_overflowed, ..BacklogStatus::default() },
+                );
                 link.get_resend_token()
             },
         );

@@ -39,9 +39,9 @@ impl Backlog {
         }
     }
 
-    pub fn take_status(&mut self) -> BacklogStatus {
+    pub fn take_status(&mut self, are_loads_full: bool) -> BacklogStatus {
         let is_nearly_full = self.class_bytes.iter().sum::<usize>() > self.max_bytes / 4 * 3;
-        BacklogStatus { is_nearly_full, has_overflowed: std::mem::take(&mut self.has_overflowed) }
+        BacklogStatus { is_nearly_full, are_loads_full, has_overflowed: std::mem::take(&mut self.has_overflowed) }
     }
 
     /// Counts `queued` against its current class. Returns `false` if it is new here and does not fit.

@@ -103,6 +103,8 @@ pub struct QueuedBytes {
 pub struct BacklogStatus {
     /// Three quarters of it are in use.
     pub is_nearly_full: bool,
+    /// Submissions of the base class wait for the memory of their loads.
+    pub are_loads_full: bool,
     /// A submission has not fitted since the last report. Its node must send it again.
     pub has_overflowed: bool,
 }

@@ -1,5 +1,5 @@
 //! Bounds the memory that loaded rows take until their submissions are sequenced, and with it the GETs in flight.
-//! The classes that load share the limit equally, and writers share each class.
+//! The classes that load share the limit equally, and writers share each class. In the base class, orders wait last.
 
 use slotdb_format::limits::{MAX_EVALUATED_BYTES, MAX_VALUE_BYTES};
 
@@ -15,8 +15,14 @@ const UNLIMITED_LEVEL: usize = 3;
 #[derive(Default)]
 struct Pool {
     reserved_bytes: usize,
-    /// Each with the number of keys that it loads.
-    waiting: FairQueue<FlowId, (Box<QueuedSubmission>, usize)>,
+    /// Each with the number of keys that it loads. The second queue has the forwarded bulk writes of the base class.
+    waiting: [FairQueue<FlowId, (Box<QueuedSubmission>, usize)>; 2],
+}
+
+impl Pool {
+    fn has_waiting(&self) -> bool {
+        !self.waiting.iter().all(FairQueue::is_empty)
+    }
 }
 
 pub(super) struct LoadPools {
@@ -39,8 +45,16 @@ impl LoadPools {
             return Some(queued);
         }
         let (index, byte_count) = (queued.class.get_index(), self.get_permit_bytes(&queued, key_count));
-        self.pools[index].waiting.push(queued.get_flow_id(), (queued, key_count), byte_count);
+        let is_bulk = queued.class == CostClass::BASE
+            && queued.inbox_name.is_none()
+            && !queued.submission.intent.operation.is_urgent();
+        self.pools[index].waiting[usize::from(is_bulk)].push(queued.get_flow_id(), (queued, key_count), byte_count);
         None
+    }
+
+    /// Whether the loads limit the rate of the base class.
+    pub fn is_base_class_waiting(&self) -> bool {
+        self.pools[CostClass::BASE.get_index()].has_waiting()
     }
 
     /// The most that the next load of `queued` may retain, if that is less than any load may.
@@ -52,9 +66,9 @@ impl LoadPools {
     /// The next waiting submission whose class is below its share now.
     pub fn poll_permitted(&mut self) -> Option<Box<QueuedSubmission>> {
         let is_ready =
-            |index: &usize| !self.pools[*index].waiting.is_empty() && self.has_capacity(CostClass::from_index(*index));
+            |index: &usize| self.pools[*index].has_waiting() && self.has_capacity(CostClass::from_index(*index));
         let index = (0..CLASS_COUNT).find(is_ready)?;
-        let ((mut queued, key_count), _) = self.pools[index].waiting.pop()?;
+        let ((mut queued, key_count), _) = self.pools[index].waiting.iter_mut().find_map(FairQueue::pop)?;
         self.grant_permit(&mut queued, key_count);
         Some(queued)
     }
@@ -81,7 +95,7 @@ impl LoadPools {
     }
 
     fn try_grant_permit(&mut self, queued: &mut QueuedSubmission, key_count: usize) -> bool {
-        let is_granted = self.pools[queued.class.get_index()].waiting.is_empty() && self.has_capacity(queued.class);
+        let is_granted = !self.pools[queued.class.get_index()].has_waiting() && self.has_capacity(queued.class);
         if is_granted {
             self.grant_permit(queued, key_count);
         }

@@ -29,6 +29,7 @@ struct Scenario {
     batches: Vec<Arc<Batch>>,
     /// A report has made the nodes send their submissions again.
     has_overflowed: bool,
+    are_loads_full: bool,
 }
 
 impl Scenario {
@@ -48,6 +49,7 @@ impl Scenario {
             jobs,
             batches,
             has_overflowed: false,
+            are_loads_full: false,
         };
         scenario.send_command(Command::AdvanceTime {
             time: database.time,
@@ -81,6 +83,7 @@ impl Scenario {
                     }));
                 }
                 SchedulerOutput::Report(Report::Progress { backlog, .. }) => {
+                    self.are_loads_full = backlog.are_loads_full;
                     self.has_overflowed |= backlog.has_overflowed
                 }
                 SchedulerOutput::Report(_) => {}
@@ -699,4 +702,18 @@ fn hold_passes_a_backlog_of_forwarded_orders_but_no_inbox_object() {
     let mut writers = scenario.close_batch();
     writers.dedup();
     assert_eq!(writers, [1, 3, 4, 2, 5, 7, 6]);
+}
+
+#[test]
+fn hold_passes_the_orders_that_wait_for_their_loads_and_the_leader_learns_of_the_wait() {
+    let mut database = TestDatabase::new();
+    database.commit(write_rows((0..5).map(|key| put_seat(key, "1"))));
+    database.flush_to_checkpoint();
+    let mut scenario =
+        Scenario::start_with_limits(database, SchedulerLimits { max_load_bytes: 1, ..Default::default() });
+    let orders = (0..4).map(|key| (key as u128 + 1, 0, Operation::Insert(create_insert("seats", key, "2"))));
+    scenario.submit(None, orders.chain([(5, 0, write_rows([create_seat(4, "2", Some(1000))]))]));
+    assert!(scenario.are_loads_full);
+    scenario.finish_loads();
+    assert_eq!((scenario.close_batch(), scenario.are_loads_full), (vec![1, 5, 2, 3, 4], false));
 }

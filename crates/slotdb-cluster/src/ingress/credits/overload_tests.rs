@@ -12,8 +12,6 @@ const ORDER_BYTES: usize = 2400;
 /// Orders in each millisecond.
 const CAPACITY: usize = 10;
 const COMMIT_LATENCY_MS: usize = 60;
-/// A client refuses a further order.
-const MAX_CLIENT_BACKLOG: usize = 2;
 
 #[derive(Clone)]
 struct Client {
@@ -29,12 +27,14 @@ struct Model {
     usages: Vec<AccountedUsage>,
     bottleneck: VecDeque<AccountedUsage>,
     committing: VecDeque<Vec<AccountedUsage>>,
+    /// A client refuses a further order.
+    max_backlog_count: usize,
     offered_count: usize,
     now: Instant,
 }
 
 impl Model {
-    fn new() -> Self {
+    fn new(max_backlog_count: usize) -> Self {
         let mut credits = Credits::new(&NodeTuning::default());
         credits.set_leader_limit(None, 3);
         Self {
@@ -43,6 +43,7 @@ impl Model {
             usages: Vec::new(),
             bottleneck: VecDeque::new(),
             committing: vec![Vec::new(); COMMIT_LATENCY_MS].into(),
+            max_backlog_count,
             offered_count: 0,
             now: Instant(0),
         }
@@ -65,7 +66,7 @@ impl Model {
         for _ in 0..order_count {
             self.offered_count += 1;
             let client = &mut self.clients[self.offered_count % CLIENT_COUNT];
-            client.backlog_count = (client.backlog_count + 1).min(MAX_CLIENT_BACKLOG);
+            client.backlog_count = (client.backlog_count + 1).min(self.max_backlog_count);
             self.send_backlog(self.offered_count % CLIENT_COUNT);
         }
         let link_delay = Duration::from_millis((self.bottleneck.len() / CAPACITY) as u64);
@@ -107,10 +108,9 @@ impl Model {
     }
 }
 
-#[test]
-fn overload_from_thousands_of_connections_keeps_the_bottleneck_busy_and_short_and_leaves_no_backlog() {
+fn check_overload_and_recovery(max_backlog_count: usize) {
     for factor in [2, 4] {
-        let mut model = Model::new();
+        let mut model = Model::new(max_backlog_count);
         assert_eq!(model.run_load(CAPACITY * 7 / 10, 1000).1, 0);
         model.run_load(CAPACITY * factor, 1000);
         let (answered_count, longest_queue) = model.run_load(CAPACITY * factor, 5000);
@@ -118,6 +118,22 @@ fn overload_from_thousands_of_connections_keeps_the_bottleneck_busy_and_short_an
         assert!(longest_queue <= CAPACITY * COMMIT_LATENCY_MS * 3 / 2, "a queue of {longest_queue} at factor {factor}");
         model.run_load(CAPACITY * 7 / 10, 5000);
         let unanswered = model.clients.iter().map(|client| client.backlog_count + client.in_flight_count);
-        assert_eq!(unanswered.sum::<usize>(), CAPACITY * 7 / 10 * COMMIT_LATENCY_MS, "at factor {factor}");
+        assert_eq!(
+            unanswered.sum::<usize>(),
+            CAPACITY * 7 / 10 * COMMIT_LATENCY_MS,
+            "a backlog remains at factor {factor}"
+        );
     }
+}
+
+#[test]
+fn overload_from_thousands_of_connections_keeps_the_bottleneck_busy_and_short_and_leaves_no_backlog() {
+    check_overload_and_recovery(2);
+}
+
+/// Clients send the oldest order first, and with the default timeout they keep those of the last 5 s.
+#[test]
+#[should_panic(expected = "a backlog remains")]
+fn known_issue_backlog_of_half_the_default_timeout_ends_within_five_seconds() {
+    check_overload_and_recovery(CAPACITY * 7 / 10 * 5000 / CLIENT_COUNT);
 }

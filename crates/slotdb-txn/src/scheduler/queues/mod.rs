@@ -224,7 +224,10 @@ impl Queues {
         }
         self.outputs.extend(
             self.progress
-                .poll_report(sequencer.get_last_position(), self.backlog.take_status())
+                .poll_report(
+                    sequencer.get_last_position(),
+                    self.backlog.take_status(self.load_pools.is_base_class_waiting()),
+                )
                 .map(SchedulerOutput::Report),
         );
         let batch_deadline = if self.is_slot_free { Instant::NEVER } else { self.batch_requests.get_deadline() };
