@@ -206,7 +206,7 @@ impl ObjectClient {
             match client.transfer_windows.as_ref().filter(|_| byte_count >= MIN_WINDOW_UPLOAD_BYTES) {
                 Some(windows) => {
                     windows.upload.queue.wait_for_turn(&client.pace, byte_count).await;
-                    windows.upload.run_transfer(byte_count, put).await
+                    windows.upload.run_transfer(byte_count, client.pace.measure_upload(byte_count, put)).await
                 }
                 None => put.await,
             }

@@ -360,6 +360,7 @@ async fn open_newer_checkpoint(shared: &Shared) -> Result<Option<Arc<TableReader
     let reader = record.open_reader(&shared.cache)?;
     shared.cache.release_written_tables(&record.engine.tables, record.engine.settled_below);
     shared.history.observe_checkpoint(record.clone());
+    shared.mailbox.observe_checkpoint(record.number);
     shared.newest.send_replace(record);
     Ok(Some(reader))
 }

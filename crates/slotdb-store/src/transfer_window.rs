@@ -60,7 +60,7 @@ struct Baseline {
 
 impl Default for TransferWindows {
     fn default() -> Self {
-        Self { download: TransferWindow::new(4, 128), upload: TransferWindow::new(2, 32) }
+        Self { download: TransferWindow::new(4, 128), upload: TransferWindow::new(1, 32) }
     }
 }
 

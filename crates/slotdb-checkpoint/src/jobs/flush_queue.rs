@@ -42,6 +42,7 @@ pub(crate) struct FlushQueue {
 #[derive(Default)]
 pub struct LayerMailbox {
     layers: Mutex<Option<Vec<Arc<SealedLayer>>>>,
+    newest_number: Mutex<CheckpointNumber>,
     waker: AtomicWaker,
 }
 
@@ -71,6 +72,20 @@ impl LayerMailbox {
         self.waker.wake();
     }
 
+    /// `number` is that of a published checkpoint. A plan that starts from an earlier one ends.
+    pub fn observe_checkpoint(&self, number: CheckpointNumber) {
+        *self.newest_number.lock() = number;
+        self.waker.wake();
+    }
+
+    async fn wait_for_checkpoint(&self, number: CheckpointNumber) {
+        poll_fn(|context| {
+            self.waker.register(context.waker());
+            if *self.newest_number.lock() >= number { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await
+    }
+
     async fn take_layers(&self) -> Vec<Arc<SealedLayer>> {
         poll_fn(|context| {
             self.waker.register(context.waker());
@@ -86,7 +101,8 @@ impl FlushQueue {
     }
 
     /// Starts the jobs that `layers` need, and selects the ranges of the checkpoint after `parent`, with at most
-    /// `max_job_count` jobs. If the first range has a job, it waits for that. `None` if `parent` covers `layers`.
+    /// `max_job_count` jobs. If the first range has a job, it waits for that. `None` if `parent` covers `layers`, or
+    /// another writer publishes its successor meanwhile.
     pub async fn plan_checkpoint<'a>(
         &mut self,
         parent: &CheckpointRecord,
@@ -116,10 +132,14 @@ impl FlushQueue {
         if own_layers.is_empty() {
             let mut first_job = self.jobs.remove(0);
             let job_end = find_layer(layers, first_job.end).expect("a job ends with a layer").get_cursor().head;
-            self.start_offered_jobs_until(job_end, generation, &mut first_job.task).await;
+            let mailbox = self.mailbox.clone();
+            let superseded = pin!(mailbox.wait_for_checkpoint(generation));
+            self.start_offered_jobs_until(job_end, generation, select(&mut first_job.task, superseded)).await;
             self.jobs.insert(0, first_job);
-            if let Some(Err(failure)) = self.jobs[0].poll_result() {
-                return Err(failure.error.clone());
+            match self.jobs[0].poll_result() {
+                None => return Ok(None),
+                Some(Err(failure)) => return Err(failure.error.clone()),
+                Some(Ok(_)) => {}
             }
         }
 

@@ -199,6 +199,17 @@ async fn no_later_flush_takes_the_slot_of_the_oldest_when_that_fails() {
 }
 
 #[tokio::test]
+async fn the_wait_for_the_first_flush_ends_when_another_node_publishes() {
+    let mut database = create_stalled_cluster(1, None, false).await.database;
+    let (client, mailbox) = (database.client.clone(), Arc::<slotdb_checkpoint::LayerMailbox>::default());
+    database.checkpointer.set_mailbox(mailbox.clone());
+    let mut publish = std::pin::pin!(database.publish_through(&client));
+    tokio::time::timeout(Duration::from_millis(100), &mut publish).await.unwrap_err();
+    mailbox.observe_checkpoint(slotdb_format::ids::CheckpointNumber(1));
+    assert!(tokio::time::timeout(Duration::from_secs(60), publish).await.expect("the wait ends").unwrap().is_none());
+}
+
+#[tokio::test]
 async fn one_job_at_a_time_is_repeated_while_all_are_late() {
     let TestCluster { mut database, own_counters, .. } = create_stalled_cluster(3, None, true).await;
     let client = database.client.clone();
