@@ -47,6 +47,8 @@ pub struct BenchNodeArgs {
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum SegmentValues {
     All,
+    /// As `all`, also while the PUTs of a segment fail or are overdue.
+    Only,
     Auto,
     None,
 }
@@ -66,6 +68,7 @@ pub fn run_bench_node(args: BenchNodeArgs) -> anyhow::Result<()> {
         );
         let segment_policy = args.segments.map(|values| match values {
             SegmentValues::All => Some(SegmentPolicy::EVERY_VALUE),
+            SegmentValues::Only => Some(SegmentPolicy::WITHOUT_FALLBACK),
             SegmentValues::Auto => Some(SegmentPolicy::default()),
             SegmentValues::None => None,
         });

@@ -26,12 +26,20 @@ pub struct SegmentPolicy {
     pub inline_bytes_per_second: u64,
     /// How long a new segment may be referenced. The simulation lowers it, which backdates the names.
     pub lifetime_ms: u64,
+    /// After this many attempts that have failed or are overdue, a group may be sent inline, or without the mirror's copy.
+    pub fallback_attempt_count: u32,
 }
 
 impl SegmentPolicy {
     /// For tests of correctness.
-    pub const EVERY_VALUE: Self =
-        Self { min_value_bytes: 0, inline_bytes_per_second: 0, lifetime_ms: SEGMENT_LIFETIME_MS };
+    pub const EVERY_VALUE: Self = Self {
+        min_value_bytes: 0,
+        inline_bytes_per_second: 0,
+        lifetime_ms: SEGMENT_LIFETIME_MS,
+        fallback_attempt_count: 2,
+    };
+    /// For tests that damage segments. No value is inline, however slow the host is.
+    pub const WITHOUT_FALLBACK: Self = Self { fallback_attempt_count: u32::MAX, ..Self::EVERY_VALUE };
 
     /// The segments a second of `node_count` nodes with a steady load of inserts.
     pub fn predict_segment_rate(&self, writes_per_second: f64, value_bytes: u32, node_count: usize) -> f64 {

@@ -34,8 +34,6 @@ use crate::{MirrorOutput, NodeConfig, Output};
 
 /// Of groups, and of their PUTs. Past it the writes wait.
 const MAX_IN_FLIGHT_COUNT: usize = 128;
-/// After this many attempts that have failed or are overdue, a group may be sent inline.
-const FALLBACK_ATTEMPT_COUNT: u32 = 2;
 /// In multiples of the age of a layer, the time from a write to its checkpoint.
 const USUAL_BACKLOG_AGE: f64 = 1.5;
 /// One failure in 33. Deletes yield sooner, and slots only at one in 7. The rate doubles in 3.5 s without any.
@@ -263,7 +261,7 @@ impl SegmentWriter {
         let Some(segment) = &group.segment else { return };
         // The leader then copies the values, unless the mirror's PUT lands before their entries commit.
         if let Some(&SegmentTag { name, .. }) = group.landed.iter().find(|tag| tag.mirror_id.is_none())
-            && (mirror.is_none() || group.attempt_count >= FALLBACK_ATTEMPT_COUNT)
+            && (mirror.is_none() || group.attempt_count >= policy.fallback_attempt_count)
         {
             return self.finish_group(group_number, Some(name));
         }
@@ -271,7 +269,8 @@ impl SegmentWriter {
             return;
         }
         if segment.submissions.iter().all(Option::is_none)
-            || (group.attempt_count >= FALLBACK_ATTEMPT_COUNT && self.budget.admit_fallback(now, group.byte_count))
+            || (group.attempt_count >= policy.fallback_attempt_count
+                && self.budget.admit_fallback(now, group.byte_count))
         {
             return self.finish_group(group_number, None);
         }

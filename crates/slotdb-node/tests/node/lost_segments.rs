@@ -11,8 +11,8 @@ use slotdb_format::store::PutCondition;
 use slotdb_node::NodeHandle;
 
 use crate::segments::{
-    NO_CHECKPOINT_AGE, assert_round, create_value, list_segments, open_client, start_database,
-    start_database_without_inline_values, start_segment_node, write_round,
+    NO_CHECKPOINT_AGE, assert_round, create_value, list_segments, open_client, start_database, start_segment_node,
+    write_round,
 };
 use crate::{TABLE, TIMEOUT, connect_client, start_emulator, wait_for_leader, wait_until};
 
@@ -86,7 +86,8 @@ async fn writer_of_a_sealed_database_stores_its_lost_segments_again_for_a_restor
 }
 
 async fn restore_sealed_database(damage: Damage) {
-    let (emulator, _writer, ..) = start_database_without_inline_values().await;
+    let emulator = start_emulator();
+    let (_writer, ..) = start_database(&emulator, NO_CHECKPOINT_AGE).await;
     damage_segments(&emulator, damage).await;
     let [source, copy] = ["db", "copy"].map(|prefix| open_client(&emulator, prefix));
     seal_database(&source, &DatabaseSeal { successor: None }).await.unwrap();
@@ -96,7 +97,8 @@ async fn restore_sealed_database(damage: Damage) {
 
 /// Returns a node that has never had the lost values, and the position after their first round.
 async fn lose_two_rounds(layer_age: Duration) -> (Emulator, NodeHandle, Database, Position) {
-    let (emulator, writer, _, position) = start_database_without_inline_values().await;
+    let emulator = start_emulator();
+    let (writer, _, position) = start_database(&emulator, NO_CHECKPOINT_AGE).await;
     writer.shutdown().await.unwrap();
     damage_segments(&emulator, Damage::Delete).await;
     let nodes = [start_segment_node(&emulator, "db", layer_age).await];

@@ -33,7 +33,8 @@ pub fn open_client(emulator: &Emulator, prefix: &str) -> ObjectClient {
 pub async fn start_segment_node(emulator: &Emulator, prefix: &str, layer_age: Duration) -> NodeHandle {
     let mut options = NodeOptions::new(open_bucket(emulator, prefix));
     let tuning = &mut options.tuning;
-    (tuning.segment_policy, tuning.layer_age, tuning.backlog_bytes) = (Some(SegmentPolicy::EVERY_VALUE), layer_age, 0);
+    (tuning.segment_policy, tuning.layer_age, tuning.backlog_bytes) =
+        (Some(SegmentPolicy::WITHOUT_FALLBACK), layer_age, 0);
     start_node(options).await.unwrap()
 }
 
@@ -63,30 +64,8 @@ pub async fn start_database(emulator: &Emulator, layer_age: Duration) -> (NodeHa
     let database = connect_client(std::slice::from_ref(&node)).await;
     let position = write_round(&database, 0).await;
     write_round(&database, 1).await;
-    wait_until("both rounds have a segment", async || list_segments(&open_client(emulator, "db")).await.len() >= 2)
-        .await;
+    assert!(list_segments(&open_client(emulator, "db")).await.len() >= 2);
     (node, database, position)
-}
-
-/// As `start_database`, with no checkpoint and every value in a segment.
-///
-/// A node sends values inline if two PUTs of their segment are overdue, so a busy host needs several attempts.
-pub async fn start_database_without_inline_values() -> (Emulator, NodeHandle, Database, Position) {
-    let round_bytes: usize = (0..ROW_COUNT).map(|key| create_value(key, 0).as_bytes().len()).sum();
-    let mut result = None;
-    wait_until("a database has both rounds in segments", async || {
-        let emulator = start_emulator();
-        let (node, database, position) = start_database(&emulator, NO_CHECKPOINT_AGE).await;
-        let segments = database.get_statistics(Vec::new()).await.unwrap().segments;
-        if segments.unflushed_bytes == 2 * round_bytes as u64 {
-            result = Some((emulator, node, database, position));
-        } else {
-            node.shutdown().await.unwrap();
-        }
-        result.is_some()
-    })
-    .await;
-    result.unwrap()
 }
 
 /// Restores `source` to `point` and requires the rows of `round`, with no segment.
@@ -101,9 +80,12 @@ async fn assert_restored_round(emulator: &Emulator, source: &str, point: Option<
 
 #[tokio::test]
 async fn writer_reads_its_values_from_memory() {
-    let (emulator, _node, database, _) = start_database_without_inline_values().await;
-    wait_until("the statistics count the cached segments", async || {
-        database.get_statistics(Vec::new()).await.unwrap().segments.cached_bytes > 0
+    let emulator = start_emulator();
+    let (_node, database, _) = start_database(&emulator, NO_CHECKPOINT_AGE).await;
+    let value_bytes: usize = (0..ROW_COUNT).map(|key| create_value(key, 0).as_bytes().len()).sum();
+    wait_until("the statistics count both rounds", async || {
+        let segments = database.get_statistics(Vec::new()).await.unwrap().segments;
+        segments.unflushed_bytes == 2 * value_bytes as u64 && segments.cached_bytes > 0
     })
     .await;
     let client = open_client(&emulator, "db");
@@ -211,7 +193,8 @@ async fn purge_finishes_after_the_segments_are_deleted() {
 
 #[tokio::test]
 async fn lost_segment_is_named_by_a_read_and_leaves_a_rejection_without_its_row() {
-    let (emulator, node, ..) = start_database_without_inline_values().await;
+    let emulator = start_emulator();
+    let (node, ..) = start_database(&emulator, NO_CHECKPOINT_AGE).await;
     node.shutdown().await.unwrap();
     let client = open_client(&emulator, "db");
     client.delete_objects(list_segments(&client).await).await.unwrap();
