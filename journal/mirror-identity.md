@@ -18,6 +18,17 @@ pauses between the two. The options below were compared by reasoning; only the c
 A log writes at most about one slot a ms, so 16 a ms keeps each later database above the earlier ones. The time is the later of the log's and the machine's.
 If both are behind, the logs are still disjoint unless the new one grows into the end of the old one, and the collector checks the object `database` anyway.
 
+## Any database in a reused prefix
+
+A resumed node overwrote the lease of a new database and wrote slots into its future; see [the bug](bugs/paused-node-writes-to-next-database.md).
+
+| Option | Result |
+|---|---|
+| Read `database` before every write | A GET on the commit path |
+| Read it every few seconds, and write only within that lease | A request for each idle node, and failed GETs would stop a leader whose PUTs work |
+| **Read it after a gap of 1 s in the node's clock, or 6 s of failed requests** | Covers every kind of object, and costs nothing without a fault. The first version had 1 s for both, which would have stopped an idle leader whose GETs alone fail. It misses a request that had started before the pause, and a pause that the clock does not show |
+| A first slot from the time for `serve` too | Would stop a late slot, though not a late lease or inbox object. Creation would have to publish a checkpoint, and `require_floor` and the marker of a copy rely on slot 0. Not built |
+
 ## Continuing an interrupted add
 
 | Option | Result |

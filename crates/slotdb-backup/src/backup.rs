@@ -15,7 +15,7 @@ use slotdb_format::log::LogPoint;
 use slotdb_format::store::PutCondition;
 use slotdb_history::{UncopiedBatches, retry_if_collected};
 
-use super::copy::{CopyKind, CopySummary, DatabaseCopy};
+use super::copy::{CopyKind, CopySummary, DatabaseCopy, ScanSummary};
 use super::destination::BACKUP_MARKER_PATH;
 use super::retry::retry_with_older_checkpoints;
 use super::scan::create_scanner;
@@ -45,7 +45,7 @@ pub async fn back_up_database(
     // The tables of a failed attempt stay, so a purge that ends during the run does not count as finished.
     let purge = newest.history.purge;
     // Another attempt starts from another checkpoint and copies only the tables that have changed.
-    let (record, unconfirmed_after) = retry_with_older_checkpoints(source, |newest, choice| async move {
+    let (record, scan) = retry_with_older_checkpoints(source, |newest, choice| async move {
         let mut record = choice.read_checkpoint(source, &newest, history_start).await?;
         copy.retain_archive_objects(|_| false).await?;
         let mut archive = Archive::default();
@@ -54,10 +54,10 @@ pub async fn back_up_database(
         copy.retain_archive_objects(|path| replaced_names.iter().all(|name| name.to_string() != path)).await?;
         copy.copy_tables(&record).await?;
         record.history = RetainedHistory { archive, purge, ..RetainedHistory::default() };
-        Ok((record, scanner.get_unconfirmed_after()))
+        Ok((record, ScanSummary::from_scanner(&scanner)))
     })
     .await?;
-    Ok(CopySummary { unconfirmed_after, ..copy.finish(record).await? })
+    Ok(scan.complete_summary(copy.finish(record).await?))
 }
 
 /// Fails if `point` is before the retained history of `oldest_source`, or past the end of the log of `source`.

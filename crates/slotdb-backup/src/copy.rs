@@ -27,6 +27,7 @@ use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::ids::{DatabaseId, Position, SlotNumber};
 use slotdb_format::log::{Floor, LogCursor};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::segment::SegmentName;
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::lease::encode_lease_without_holder;
 use slotdb_history::read_recorded_slot;
@@ -37,7 +38,7 @@ use super::destination::{DATABASE_PATH, PREDECESSOR_PATH, create_object, put_and
 use super::inbox::{CONCURRENT_INBOX_COPIES, InboxObject, Reservation, read_inbox, reserve_names};
 use super::legacy_clock::{add_time_lags, convert_legacy_clock, read_legacy_clock};
 use super::verify::{VerifiedObjects, verify_copy};
-use slotdb_store::{ObjectClient, read_wall_clock};
+use slotdb_store::{HistoryScanner, ObjectClient, read_wall_clock};
 
 /// Each is held in memory whole.
 const CONCURRENT_TABLE_COPIES: usize = 8;
@@ -58,6 +59,25 @@ pub struct CopySummary {
     /// Set if no leader had copied the entries after this position from the zonal buckets. They include every
     /// acknowledged write, and may end in unacknowledged ones that the database later discards.
     pub unconfirmed_after: Option<Position>,
+    /// Set if the copy has markers for values that the source has not recorded as lost: the first of their segments.
+    pub lost_segment: Option<SegmentName>,
+}
+
+/// The parts of a [`CopySummary`] that the scan of the source's log finds.
+#[derive(Clone, Copy)]
+pub(super) struct ScanSummary {
+    unconfirmed_after: Option<Position>,
+    pub lost_segment: Option<SegmentName>,
+}
+
+impl ScanSummary {
+    pub fn from_scanner(scanner: &HistoryScanner) -> Self {
+        Self { unconfirmed_after: scanner.get_unconfirmed_after(), lost_segment: scanner.find_lost_segment() }
+    }
+
+    pub fn complete_summary(self, summary: CopySummary) -> CopySummary {
+        CopySummary { unconfirmed_after: self.unconfirmed_after, lost_segment: self.lost_segment, ..summary }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -178,7 +198,7 @@ impl<'a> DatabaseCopy<'a> {
 
     /// Makes `record`, a checkpoint of the source, name the tables that [`Self::copy_tables`] has written.
     pub fn rename_tables(&self, record: &mut CheckpointRecord) -> Result<(), StorageError> {
-        if self.kind == CopyKind::Mirror {
+        if self.kind != CopyKind::Backup {
             let mut manifest = record.decode_manifest()?;
             let names = manifest.runs.iter_mut().flatten().map(|(name, _)| name).chain(&mut record.engine.tables);
             names.for_each(|name| *name = self.get_copied_name(*name));
@@ -187,9 +207,9 @@ impl<'a> DatabaseCopy<'a> {
         Ok(())
     }
 
-    /// A node of an earlier mirror in this prefix may still delete a table that its own seed had from the same source.
+    /// A node of an earlier database in this prefix may still delete a table that it had in common with the source.
     fn get_copied_name(&self, name: TableName) -> TableName {
-        if self.kind == CopyKind::Mirror { TableName { id: name.id ^ self.copy_id.0, ..name } } else { name }
+        if self.kind != CopyKind::Backup { TableName { id: name.id ^ self.copy_id.0, ..name } } else { name }
     }
 
     /// Call it before reading the log; see [`read_inbox`].
@@ -254,8 +274,19 @@ impl<'a> DatabaseCopy<'a> {
         self.require_ownership().await?;
         match result {
             Err(error @ StorageError::Unavailable(_)) => Err(error),
+            Err(StorageError::Damaged { path, source }) => {
+                Ok(Some(StorageError::Damaged { path: self.get_source_path(path, record), source }))
+            }
             result => Ok(result.err()),
         }
+    }
+
+    /// The source's path of the object that has `path` in the copy, whose checkpoint is `record`.
+    fn get_source_path(&self, path: String, record: &CheckpointRecord) -> String {
+        let name = record.engine.tables.iter().find(|name| name.to_string() == path);
+        // A second renaming undoes the first.
+        name.filter(|_| self.copied_paths.lock().contains(&path))
+            .map_or(path, |name| self.get_copied_name(*name).to_string())
     }
 
     /// Publishes `record` as the only checkpoint of a database with a new id. The copy's log is the archive of `record`.
@@ -313,6 +344,7 @@ impl<'a> DatabaseCopy<'a> {
             source_position: last_position,
             copied_bytes,
             unconfirmed_after: None,
+            lost_segment: None,
         })
     }
 

@@ -22,7 +22,7 @@ use slotdb_history::{UncopiedBatches, read_recorded_slot, retry_if_collected};
 use slotdb_lsm::table::{TableInfo, TableName};
 
 use super::backup::copy_log;
-use super::copy::{CopySummary, DatabaseCopy};
+use super::copy::{CopySummary, DatabaseCopy, ScanSummary};
 use super::destination::{is_backup, read_copy_id, require_finished_copy};
 use super::inbox::{InboxObject, list_inbox, may_omit_commits, read_inbox, read_objects, select_unfolded_inserts};
 use super::inventory::{Inventory, select_garbage};
@@ -99,33 +99,32 @@ async fn write_increment(
     let mut obsolete_paths: Vec<_> =
         obsolete_names.into_iter().map(|name| ObjectName::Inbox(name).to_string()).collect();
 
-    let (mut record, replaced_names, unconfirmed_after) =
-        retry_with_older_checkpoints(source, |newest, choice| async move {
-            let mut history = previous.history.clone();
-            let mut scanner = create_scanner(source, newest.clone(), previous_end, UncopiedBatches::Include);
-            // Only whole objects expire, so no merge may join the log before a checkpoint to the log after it.
-            let heads = previous.iter_retained().map(|checkpoint| checkpoint.cursor.head).chain([newest.cursor.head]);
-            let expiry_positions = Vec::from_iter(heads.map(|head| head.position).filter(|_| retention.is_some()));
-            let replaced_names = copy_log(&mut scanner, &mut history.archive, &expiry_positions, copy).await?;
-            let new_tables = list_new_tables(&newest, |name| old_objects.tables.contains(name))?;
-            // A checkpoint is worth its tables once a restore would replay as much of the log without it.
-            let table_bytes: u64 = new_tables.iter().map(|(_, info)| info.byte_count).sum();
-            let position = previous.cursor.head.position;
-            let log_bytes =
-                ArchiveReader::new(Arc::new(destination.clone())).measure_bytes(&history.archive, position).await?;
-            let mut record = previous.clone();
-            // History expires only up to a checkpoint.
-            let is_expired = get_expiry_time(scanner.get_head()).is_some_and(|time| previous.cursor.head.time <= time);
-            let is_due = log_bytes >= table_bytes || is_expired;
-            // The log alone completes a run that keeps losing the newest checkpoint.
-            if choice == CheckpointChoice::LATEST && newest.cursor.head.position > position && is_due {
-                copy.copy_tables(&newest).await?;
-                history.checkpoints.push(previous.to_retained());
-                record = newest;
-            }
-            Ok((CheckpointRecord { history, ..record }, replaced_names, scanner.get_unconfirmed_after()))
-        })
-        .await?;
+    let (mut record, replaced_names, scan) = retry_with_older_checkpoints(source, |newest, choice| async move {
+        let mut history = previous.history.clone();
+        let mut scanner = create_scanner(source, newest.clone(), previous_end, UncopiedBatches::Include);
+        // Only whole objects expire, so no merge may join the log before a checkpoint to the log after it.
+        let heads = previous.iter_retained().map(|checkpoint| checkpoint.cursor.head).chain([newest.cursor.head]);
+        let expiry_positions = Vec::from_iter(heads.map(|head| head.position).filter(|_| retention.is_some()));
+        let replaced_names = copy_log(&mut scanner, &mut history.archive, &expiry_positions, copy).await?;
+        let new_tables = list_new_tables(&newest, |name| old_objects.tables.contains(name))?;
+        // A checkpoint is worth its tables once a restore would replay as much of the log without it.
+        let table_bytes: u64 = new_tables.iter().map(|(_, info)| info.byte_count).sum();
+        let position = previous.cursor.head.position;
+        let log_bytes =
+            ArchiveReader::new(Arc::new(destination.clone())).measure_bytes(&history.archive, position).await?;
+        let mut record = previous.clone();
+        // History expires only up to a checkpoint.
+        let is_expired = get_expiry_time(scanner.get_head()).is_some_and(|time| previous.cursor.head.time <= time);
+        let is_due = log_bytes >= table_bytes || is_expired;
+        // The log alone completes a run that keeps losing the newest checkpoint.
+        if choice == CheckpointChoice::LATEST && newest.cursor.head.position > position && is_due {
+            copy.copy_tables(&newest).await?;
+            history.checkpoints.push(previous.to_retained());
+            record = newest;
+        }
+        Ok((CheckpointRecord { history, ..record }, replaced_names, ScanSummary::from_scanner(&scanner)))
+    })
+    .await?;
     let reservations = copy.reserve_inbox(inbox).await?;
     if record.cursor.head == previous.cursor.head {
         obsolete_paths.push(get_checkpoint_path(previous.number));
@@ -167,7 +166,7 @@ async fn write_increment(
     if let Err(error) = destination.delete_objects(obsolete_paths).await {
         tracing::warn!(%error, "the backup is complete, but some of its unused objects were not deleted");
     }
-    Ok(CopySummary { unconfirmed_after, ..summary })
+    Ok(scan.complete_summary(summary))
 }
 
 /// Starts the history of `record` at its last checkpoint up to `time`.

@@ -15,13 +15,14 @@ use slotdb_lsm::compaction::TreeConfig;
 use slotdb_mirror::{draw_start_position, restart_history};
 use tokio::sync::OnceCell;
 
-use super::copy::{CopySummary, DatabaseCopy};
+use super::copy::{CopySummary, DatabaseCopy, ScanSummary};
 use super::fallback::{find_readable_checkpoint, open_source};
 use super::inbox::read_inbox;
 use super::legacy_inserts::check_legacy_inserts;
 use super::restore_time::check_restore_time;
 use super::retry::CheckpointChoice;
 use super::scan::create_scanner;
+use super::verify::find_lost_rows;
 use slotdb_store::{ObjectClient, StorageConfig, create_table_cache, start_engine};
 
 /// Writes the state of `source` at `point` into the empty `destination`. It includes the verdicts and idempotency
@@ -43,9 +44,9 @@ pub async fn restore_database(
     }
     let attempt = |newest, choice| write_state(source, destination, newest, choice, point, progress, start_copy());
     // Another attempt starts from another checkpoint before `point`, if one is retained.
-    let (record, unconfirmed_after) = checkpoint.run_attempts(source, point, attempt).await?;
+    let (record, scan) = checkpoint.run_attempts(source, point, attempt).await?;
     let copy = copy.into_inner().expect("a successful attempt has started the copy");
-    finish_restore(&copy, record, unconfirmed_after).await
+    finish_restore(&copy, record, scan).await
 }
 
 /// As [`restore_database`] without a point, for a source that `seal_source` seals. A seal cannot be undone, so it is
@@ -71,24 +72,28 @@ pub async fn cut_over_database<E: From<StorageError>>(
     seal_source().await?;
     copy.record_sealed_source().await?;
     copy.copy_inbox().await?;
-    let (record, unconfirmed_after) = write_last_state().await?;
-    Ok(finish_restore(copy, record, unconfirmed_after).await?)
+    let (record, scan) = write_last_state().await?;
+    Ok(finish_restore(copy, record, scan).await?)
 }
 
 async fn finish_restore(
     copy: &DatabaseCopy<'_>,
     mut record: CheckpointRecord,
-    unconfirmed_after: Option<Position>,
+    mut scan: ScanSummary,
 ) -> Result<CopySummary, StorageError> {
+    // A restore has no history, so it lacks nothing if later entries have overwritten or deleted those rows.
+    if scan.lost_segment.is_some() && find_lost_rows(copy.destination, &record).await?.is_empty() {
+        scan.lost_segment = None;
+    }
     let source_position = record.cursor.head.position;
     record.cursor.head.position = draw_start_position(source_position, rand::random_range);
     std::sync::Arc::make_mut(&mut record.catalog).skip_positions(source_position..record.cursor.head.position);
     // The source's erasure may be unfinished, and must continue even if the new database gets no write.
     record.engine.next_due_at = Some(record.cursor.head.time);
-    Ok(CopySummary { source_position, unconfirmed_after, ..copy.finish(record).await? })
+    Ok(scan.complete_summary(CopySummary { source_position, ..copy.finish(record).await? }))
 }
 
-/// Writes the tables of the state at `point` and returns its checkpoint, and [`CopySummary::unconfirmed_after`].
+/// Writes the tables of the state at `point` and returns its checkpoint.
 /// `start_copy` is awaited after the first step of the replay, so that a bad `point` is refused before anything is written.
 /// `progress` is the source's before the first attempt, whose tables stay in `destination` until it collects them.
 pub(super) async fn write_state<'a, 'b: 'a>(
@@ -99,7 +104,7 @@ pub(super) async fn write_state<'a, 'b: 'a>(
     point: Option<LogPoint>,
     progress: PurgeProgress,
     start_copy: impl Future<Output = Result<&'a DatabaseCopy<'b>, StorageError>>,
-) -> Result<(CheckpointRecord, Option<Position>), StorageError> {
+) -> Result<(CheckpointRecord, ScanSummary), StorageError> {
     let mut record = choice.read_checkpoint(source, &newest, point).await?;
     // A purge that the checkpoint has not finished starts again in the new database. A purge's base records no
     // progress, but every checkpoint that is retained after a purge is free of its values.
@@ -139,5 +144,5 @@ pub(super) async fn write_state<'a, 'b: 'a>(
         let (applied, step) = futures::join!(engine.apply_batches(record, batches), read_step());
         (record, (batches, is_last)) = (applied?, step?);
     }
-    Ok((engine.apply_batches(record, batches).await?, scanner.get_unconfirmed_after()))
+    Ok((engine.apply_batches(record, batches).await?, ScanSummary::from_scanner(&scanner)))
 }

@@ -23,7 +23,7 @@ use slotdb_history::{read_recorded_slot, retry_if_collected};
 use slotdb_lsm::table::{TableInfo, verify_table};
 use tokio::sync::Mutex;
 
-use self::lost_values::find_lost_rows;
+pub(super) use self::lost_values::find_lost_rows;
 use super::inbox::{list_inbox, read_objects};
 use super::legacy_clock::verify_time_lags;
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};

@@ -108,6 +108,11 @@ impl<B: HistoryBucket> HistoryScanner<B> {
         Self { segment_reader, loss_policy: Some(policy), ..self }
     }
 
+    /// The first segment that this scan, and no checkpoint, has given up.
+    pub fn find_lost_segment(&self) -> Option<SegmentName> {
+        self.loss_policy.as_ref()?.find_lost_segment()
+    }
+
     /// The end of the entries that were returned or skipped.
     pub fn get_head(&self) -> LogHead {
         self.head

@@ -31,6 +31,8 @@ struct Losses {
     /// As of the last attempt.
     lease: Option<Bytes>,
     has_running_node: bool,
+    /// The first segment that was given up. A new checkpoint does not reset it.
+    first_name: Option<SegmentName>,
 }
 
 impl Losses {
@@ -48,6 +50,7 @@ impl Losses {
             )));
         }
         self.names.insert(name);
+        self.first_name.get_or_insert(name);
         Ok(())
     }
 
@@ -74,7 +77,12 @@ impl ScanLossPolicy {
 
     /// A new checkpoint shows that nodes are running, and they may have a copy.
     pub fn restart_timeout(&self) {
-        *self.0.lock() = Losses::default();
+        let mut losses = self.0.lock();
+        *losses = Losses { first_name: losses.first_name, ..Losses::default() };
+    }
+
+    pub fn find_lost_segment(&self) -> Option<SegmentName> {
+        self.0.lock().first_name
     }
 }
 

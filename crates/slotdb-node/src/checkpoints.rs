@@ -43,8 +43,10 @@ impl Checkpoints {
             .map_err(|error| NodeError::Internal(error.to_string()))?
             .map_err(|error| NodeError::from_bucket(&options.bucket, &error))?;
         let (replacement, task_context) = (service.wait_for_replacement(), context.clone());
-        context.spawn_task(&context.runtimes.background, async move {
-            replacement.await;
+        let guard = options.bucket.guard_prefix(context.identity.database_id);
+        // No job delays the threads of the log, so a gap between two of their steps is a pause.
+        context.spawn_task(&context.runtimes.commit, async move {
+            tokio::select! { () = replacement => {}, () = guard => {} }
             let (url, database_id) = (task_context.options.bucket.get_url(), task_context.identity.database_id);
             let cause =
                 format!("its object database no longer has this node's id {database_id}, so the prefix was replaced");

@@ -12,6 +12,7 @@ mod machine_clock;
 mod memory;
 mod object_client;
 mod ownership;
+mod prefix_guard;
 mod read_budgets;
 mod segment_repair;
 mod segments;

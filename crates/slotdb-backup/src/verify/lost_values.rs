@@ -7,7 +7,7 @@ use slotdb_store::{ObjectClient, StorageConfig, create_table_cache};
 use slotdb_txn::State;
 
 /// For each table of `record` that has a lost row, the error that names the first.
-pub(super) async fn find_lost_rows(
+pub(crate) async fn find_lost_rows(
     client: &ObjectClient,
     record: &CheckpointRecord,
 ) -> Result<Vec<StorageError>, StorageError> {

@@ -127,8 +127,10 @@ async fn a_cut_over_leaves_unused_tables_to_the_collection_of_the_new_database()
         purge_history(&mut database).await;
         Ok::<_, StorageError>(())
     };
-    cut_over_database(&source, &destination, purge_source, &drop).await.unwrap();
+    let copy_id = cut_over_database(&source, &destination, purge_source, &drop).await.unwrap().database_id;
     assert!(!list_paths(&database.store, "tables").await.contains(&table_path));
+    let (prefix, table_id) = table_path.split_once('-').unwrap();
+    let table_path = format!("{prefix}-{:032x}", u128::from_str_radix(table_id, 16).unwrap() ^ copy_id.0);
 
     let store = open_bucket(&emulator.get_endpoint(), "next").get_object_store();
     assert!(list_paths(&store, "tables").await.contains(&table_path));

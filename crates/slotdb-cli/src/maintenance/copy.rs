@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use slotdb::Position;
@@ -19,11 +19,13 @@ use super::seal::{SealPlan, confirm_seal};
 use super::verify::describe_unconfirmed;
 use crate::bucket_args::BucketArgs;
 use crate::confirmation::ConfirmationArgs;
-use crate::data::output::{Incomplete, Printer};
+use crate::data::output::{Incomplete, Printer, report_error};
 use crate::mirror::MirrorAccessArgs;
 
 const UNCHANGED_SOURCE: &str = "the source was not changed";
 const SEALED_SOURCE: &str = "the source is sealed, so restore it into a new prefix without --seal-source";
+const LOST_SEGMENT_ADVICE: &str = "it has everything else, and `slotdb verify` names what it lacks; if a node of the source \
+    is paused or cut off, resume it and copy again into a new prefix";
 
 #[derive(clap::Args)]
 pub struct DestinationArgs {
@@ -78,6 +80,8 @@ struct JsonSummary {
     copied_bytes: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     unconfirmed_after: Option<Position>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lost_segment: Option<String>,
 }
 
 type OnProgress<'a> = &'a (dyn Fn(u64) + Sync);
@@ -187,6 +191,7 @@ fn print_summary(bucket: &Bucket, printer: &mut Printer, summary: CopySummary) -
         source_position: summary.source_position,
         copied_bytes: summary.copied_bytes,
         unconfirmed_after: summary.unconfirmed_after,
+        lost_segment: summary.lost_segment.map(|name| name.to_string()),
     };
     printer.print_item(&summary, |summary| {
         let JsonSummary { database_id, first_position, last_position, source_position, copied_bytes, .. } = summary;
@@ -197,5 +202,9 @@ fn print_summary(bucket: &Bucket, printer: &mut Printer, summary: CopySummary) -
         };
         format!("{} has {contents} ({copied_bytes} bytes copied)\n{note}database: {database_id}", bucket.get_url())
     })?;
-    Ok(ExitCode::SUCCESS)
+    let Some(path) = summary.lost_segment else { return Ok(ExitCode::SUCCESS) };
+    // The caller continues, since a seal may have to follow.
+    printer.flush()?;
+    let cause = anyhow!("the copy lacks the values of object {path}, which is missing or damaged in the source");
+    Ok(report_error(&Incomplete::new(&cause, LOST_SEGMENT_ADVICE).into()))
 }

@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::process::Server;
+use crate::process::{Output, Server};
 use crate::store::*;
 
 const LOSS_TEXT: &str = r#"row (1) of table "orders" was lost with object segments/"#;
@@ -63,6 +63,46 @@ fn paused_writer_that_the_checkpointer_has_never_known_saves_its_lost_segment() 
     assert!(run_client(&successor, &["get", "orders", "1"])[0]["expires_at_ms"].is_u64());
 }
 
+/// The recovery is a new write, and the archive keeps the marker of the first.
+#[test]
+#[should_panic(expected = "was lost with object")]
+fn known_issue_late_copy_of_a_lost_segment_repairs_the_history() {
+    let value = json!("x".repeat(256)).to_string();
+    let (_store, [writer, successor], position) =
+        pause_writer_of_lost_segment(false, |writer| put_row(writer, &["orders", "1", &value]));
+    writer.send_signal(Signal::CONT);
+    wait_until("the writer has recovered the row", || successor.run_client(&["scan", "orders"]).exit_code == Some(0));
+    run_client(&successor, &["get", "orders", "1", "--at-position", &position.to_string()]);
+}
+
+#[test]
+fn copy_that_gives_up_a_segment_is_incomplete_unless_it_needs_none_of_its_values() {
+    let store = Store::start();
+    let arguments = ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", "600000", "--segments", "only"];
+    let node = Server::start(&mut store.create_command(LIVE, &arguments));
+    run_client(&node, &["create-table", "orders"]);
+    store.run_command(LIVE, &["backup", "--to", "s3://test/extended"]).expect_exit_code(0);
+    let position = put_row(&node, &["orders", "1", "10"]).to_string();
+    run_client(&node, &["delete", "orders", "1"]);
+    drop(node);
+    store.list_paths("segments").iter().for_each(|path| store.delete_object(path));
+    let cases: [(&[&str], _); 4] = [
+        (&["restore", "--to", "s3://test/earlier", "--position", &position], 4),
+        (&["backup", "--to", "s3://test/backup"], 4),
+        (&["backup", "--to", "s3://test/extended", "--incremental"], 4),
+        (&["restore", "--to", "s3://test/latest"], 0),
+    ];
+    std::thread::scope(|scope| {
+        for (arguments, exit_code) in cases {
+            let mut command = store.create_command(LIVE, &[arguments, &["--json"]].concat());
+            scope.spawn(move || {
+                let summary = Output::collect(&mut command, b"").expect_exit_code(exit_code).parse_lines().remove(0);
+                assert_eq!(summary["lost_segment"].is_string(), exit_code == 4, "{summary}");
+            });
+        }
+    });
+}
+
 /// Returns the writer, which is still paused after the loss timeout, its successor, and the result of `write_rows`.
 fn pause_writer_of_lost_segment(
     is_successor_running: bool,
@@ -71,7 +111,7 @@ fn pause_writer_of_lost_segment(
     let store = Store::start();
     let start_node = |layer_age_ms: &str| {
         let arguments =
-            ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", layer_age_ms, "--segments", "all"];
+            ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", layer_age_ms, "--segments", "only"];
         Server::start(&mut store.create_command(LIVE, &arguments))
     };
     let writer = start_node("600000");

@@ -197,9 +197,6 @@ fn late_slot_of_a_deleted_mirror_stays_out_of_the_next_one() {
 fn late_slot_of_a_deleted_database_stays_out_of_a_restore_into_its_prefix() {
     const BACKUP: &str = "s3://test/backup";
     let store = Store::start();
-    let put_rows = |node: &Server, count: u64| {
-        (0..count).for_each(|key| drop(put_row(node, &["seats", &key.to_string(), &key.to_string()])));
-    };
     let node = start_primary(&store, &[]);
     store.run_command(LIVE, &["backup", "--to", BACKUP]).expect_exit_code(0);
     put_rows(&node, 40);
@@ -214,6 +211,62 @@ fn late_slot_of_a_deleted_database_stays_out_of_a_restore_into_its_prefix() {
     store.run_command(LIVE, &["verify"]).expect_exit_code(0);
     put_rows(&node, 60);
     assert_eq!(scan_values(&node, &["seats"]), Value::from_iter(0..60));
+    store.run_command(LIVE, &["verify"]).expect_exit_code(0);
+}
+
+fn put_rows(node: &Server, count: u64) {
+    (0..count).for_each(|key| drop(put_row(node, &["seats", &key.to_string(), &key.to_string()])));
+}
+
+#[test]
+fn paused_node_of_a_deleted_database_writes_nothing_to_the_next_one() {
+    let store = Store::start();
+    let old_node = std::cell::RefCell::new(start_primary(&store, &[]));
+    put_rows(&old_node.borrow(), 40);
+    // No PUT is in flight just after a renewal.
+    let lease = store.read_object("lease");
+    wait_until("the node has renewed its lease", || store.read_object("lease") != lease);
+    old_node.borrow().send_signal(Signal::STOP);
+    delete_objects(&store, LIVE, |_| true);
+    put_rows(&start_primary(&store, &[]), 1);
+    std::thread::sleep(Duration::from_secs(3));
+    let (old_paths, lease) = (list_paths(&store, LIVE, ""), store.read_object("lease"));
+
+    old_node.borrow().send_signal(Signal::CONT);
+    assert_ne!(old_node.borrow().run_client(&["put", "seats", "99", "0", "--timeout-ms", "3000"]).exit_code, Some(0));
+    wait_until("the node has stopped", || old_node.borrow_mut().read_log().contains("the prefix was replaced"));
+    assert_eq!((list_paths(&store, LIVE, ""), store.read_object("lease")), (old_paths, lease));
+}
+
+/// The log of a database that `serve` creates starts at slot 0, and a PUT that has started before a pause passes no check.
+#[test]
+#[should_panic(expected = "the late slot has stopped the database")]
+fn known_issue_late_slot_of_a_deleted_database_stays_out_of_a_new_one_in_its_prefix() {
+    let store = Store::start();
+    put_rows(&start_primary(&store, &[]), 40);
+    let write_late_slot = delay_last_slot(&store, LIVE);
+    delete_objects(&store, LIVE, |_| true);
+    let node = start_primary(&store, &[]);
+    write_late_slot();
+    for key in 0..60 {
+        let output = node.run_client(&["put", "seats", &key.to_string(), "0"]);
+        assert_eq!(output.exit_code, Some(0), "the late slot has stopped the database: {output:?}");
+    }
+    store.run_command(LIVE, &["verify"]).expect_exit_code(0);
+}
+
+#[test]
+fn late_deletion_by_a_node_of_a_deleted_database_names_no_table_of_a_restore() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "seats"]);
+    store.wait_for_checkpoint(&put_row(&node, &["seats", "1", "1"]));
+    drop(node);
+    store.run_command(LIVE, &["backup", "--to", "s3://test/backup"]).expect_exit_code(0);
+    let old_paths = list_paths(&store, LIVE, "tables");
+    delete_objects(&store, LIVE, |_| true);
+    store.run_command("s3://test/backup", &["restore", "--to", LIVE]).expect_exit_code(0);
+    delete_objects(&store, LIVE, |path| old_paths.contains(path));
     store.run_command(LIVE, &["verify"]).expect_exit_code(0);
 }
 

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
+use slotdb_format::ids::DatabaseId;
 use slotdb_format::log::ZonalBucketId;
 use slotdb_format::store_proxy::{BucketId, ProxyRequest, ProxyResponse};
+use slotdb_format::stored::lease::RENEWAL_INTERVAL;
 
 use super::Bucket;
 use super::options::BucketClass;
 use super::routed_store::{RoutedStore, StoreRoutes};
 use super::transport::STALL_TIMEOUT_FACTOR;
+use crate::prefix_guard::{OBSERVATION_INTERVAL, PrefixGuard};
 use crate::read_monotonic_clock;
 
 impl Bucket {
@@ -30,6 +33,31 @@ impl Bucket {
         };
         let (log_store, bulk_store) = (create_store(log_store, false), create_store(bulk_store, true));
         Self { routed_log_store: Some(log_store.clone()), log_store, bulk_store, ..self.clone() }
+    }
+
+    /// From now on, the handles with this one's routes write after an interruption only if the prefix still holds
+    /// `database_id`. The caller must poll the result, which completes once the prefix holds another database.
+    pub fn guard_prefix(&self, database_id: DatabaseId) -> impl Future<Output = ()> + use<> {
+        let store = self.routed_log_store.clone();
+        store.iter().for_each(|store| _ = store.routes.prefix_guard.set(PrefixGuard::new(database_id)));
+        async move {
+            let Some(store) = store else { return std::future::pending().await };
+            let guard = store.routes.prefix_guard.get().expect("the guard is set");
+            // The two loops are apart, so that a slow GET does not look like a pause.
+            let observe_clock = async {
+                while !guard.replacement.is_cancelled() {
+                    tokio::time::sleep(OBSERVATION_INTERVAL).await;
+                    guard.needs_check();
+                }
+            };
+            let check_prefix = async {
+                loop {
+                    _ = guard.require_database(|| store.read_database_id()).await;
+                    tokio::time::sleep(RENEWAL_INTERVAL).await;
+                }
+            };
+            tokio::select! { () = observe_clock => {}, never = check_prefix => never }
+        }
     }
 
     /// Makes one direct attempt for another node, without a cache. A body may have `max_bytes`.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +14,8 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetRange, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, UpdateVersion,
 };
+use slotdb_format::codec::{ObjectKind, decode_object};
+use slotdb_format::ids::DatabaseId;
 use slotdb_format::store::{ObjectVersion, PutCondition};
 use slotdb_format::store_proxy::{BucketId, ProxyOperation, ProxyRequest, ProxyResponse, ProxyResult};
 use slotdb_format::time::{Instant, StoreClockSample};
@@ -22,8 +24,10 @@ use slotdb_routes::{Attempt, Outcome, RequestInfo, Route, RouteClock, Router};
 use super::direct_store::{DirectStore, Response, create_error, from_metadata};
 use super::page_source::Page;
 use super::probe_paths::PROBE_DIRECTORY;
+use super::startup::DATABASE_OBJECT;
 use super::store_clock::StoreClock;
 use super::store_errors::{ThrottledAtPeer, is_throttled};
+use crate::prefix_guard::PrefixGuard;
 use crate::read_monotonic_clock;
 
 type ForwardRequest = dyn Fn(&str, ProxyRequest) -> BoxFuture<'static, Result<ProxyResponse, String>> + Send + Sync;
@@ -33,6 +37,8 @@ type ForwardRequest = dyn Fn(&str, ProxyRequest) -> BoxFuture<'static, Result<Pr
 pub struct StoreRoutes {
     pub router: Arc<Router>,
     forward_request: Arc<ForwardRequest>,
+    /// Set by [`super::Bucket::guard_prefix`].
+    pub(super) prefix_guard: Arc<OnceLock<PrefixGuard>>,
 }
 
 impl StoreRoutes {
@@ -43,7 +49,11 @@ impl StoreRoutes {
         + Sync
         + 'static,
     ) -> Self {
-        Self { router: Router::new(MachineClock), forward_request: Arc::new(forward_request) }
+        Self {
+            router: Router::new(MachineClock),
+            forward_request: Arc::new(forward_request),
+            prefix_guard: Arc::default(),
+        }
     }
 }
 
@@ -81,7 +91,39 @@ impl RoutedStore {
         self.routes.router.execute_request(info, |route| self.run_attempt(route, &request)).await
     }
 
+    /// The guard checks each attempt, since the router may start one long after its request.
     async fn run_attempt(&self, route: Route, request: &ProxyRequest) -> (Outcome, Result<Response>) {
+        let Some(guard) = self.routes.prefix_guard.get().filter(|_| self.bucket_id == BucketId::Regional) else {
+            return self.send_attempt(route, request).await;
+        };
+        if matches!(request.operation, ProxyOperation::Put { .. } | ProxyOperation::Delete { .. })
+            && let Err(cause) = guard.require_database(|| self.read_database_id()).await
+        {
+            return (Outcome::Failed, Err(create_error(cause)));
+        }
+        let sent_at = read_monotonic_clock();
+        let (outcome, result) = self.send_attempt(route, request).await;
+        guard.record_result(sent_at, !matches!(outcome, Outcome::Failed | Outcome::Unreachable));
+        (outcome, result)
+    }
+
+    /// One request, with the timeout of a request through a peer.
+    pub fn read_database_id(&self) -> BoxFuture<'_, Result<Option<DatabaseId>, String>> {
+        let read = async {
+            let bytes = match self.get_opts(&Path::from(DATABASE_OBJECT), GetOptions::new()).await {
+                Err(Error::NotFound { .. }) => return Ok(None),
+                response => response?.bytes().await?,
+            };
+            decode_object(ObjectKind::Database, &bytes).map(Some).map_err(create_error)
+        };
+        let describe_error = |error: &dyn fmt::Display| format!("cannot read object {DATABASE_OBJECT}: {error}");
+        Box::pin(async move {
+            let result = tokio::time::timeout(self.peer_timeout, read).await.map_err(|error| describe_error(&error))?;
+            result.map_err(|error: Error| describe_error(&error))
+        })
+    }
+
+    async fn send_attempt(&self, route: Route, request: &ProxyRequest) -> (Outcome, Result<Response>) {
         let result = match route {
             Route::Direct => self.direct.execute_operation(&request.operation).await,
             Route::Peer(address) => match self.forward_request(&address, request).await {
