@@ -25,6 +25,14 @@ Each is one run of a debug build on a busy machine. A busy primary was not timed
 | Seal first, and raise the witness afterwards | A concurrent removal would leave no database |
 | A second field for the lease in the leader's report | A proof extends the clearance only to 3 s after the last read, so the existing field already ends with the leader's lease |
 
+## The operator's statements
+
+`--primary-stopped` and `mirror remove --force` are [refused where the command sees that they are false](bugs/operator-statements-are-unchecked.md). No fix exists for the rest.
+Take a primary without a third witness, and a partition between everything in its region and everything in the mirror's. The promoter receives the same as if that region were destroyed, and the primary the same as if the mirror's were.
+If each may continue after the loss of the other, both continue in the partition. So one of them must wait, or somebody who knows more must decide. `--witness` is the first, and these flags are the second.
+
+A paused primary renews no lease, so it passes the check. It reads a witness before its next answer (M10). Sealing it under `--primary-stopped` was rejected: that is the command without the flag.
+
 ## The model
 
 `model_check/mirror_commands` has a promoter with and one without loss, a removal, a forced one, a second `add`, a cut-over, revocations of a deposed leader, and late responses of a witness.

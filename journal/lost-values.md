@@ -45,7 +45,38 @@ A tester, a model, found three ways in which the first version lost a value that
 | A mirror marked values that its primary had, and no command showed it | The writer repairs the mirror's segment in the same way. If it cannot, the checkpoint records the loss, `mirror status` shows an error, `verify` names the rows, and `promote` needs `--accept-loss`. Stopping the mirror's checkpoints instead would also stop them if both regions lost the segment |
 | A writer that is paused for 55 s has left the members, and returns to a marker | Each node remembers the addresses of members. A former member is asked too, and no timeout ends while its port accepts connections. The kernel does that for a paused process, and refuses for a dead one |
 
+## A copy that returns after the marker
+
+The first version did not use one, since tables and the archive are immutable. That [lost values which 0.5.0 kept](bugs/late-copy-is-evicted.md). The options were compared by reading, and only the last was built.
+
+| Option | Result |
+|---|---|
+| Record no loss until the writer is known to be dead | A lost machine never shows that, so checkpoints stop as in 0.5.0, until an operator runs a new command |
+| Store the segment again, keep it, and resolve markers on each read | It alone repairs the history. But every cache of blocks needs an invalidation, backups and mirrors need the kept segments, and a purge must rewrite each table with a marker before it may delete a segment that also has erased values |
+| A checkpoint writes the value under the old version | The state no longer follows from the log, so a purge's base, an incremental backup and a mirror keep the marker |
+| **A transaction that checks the marker's version and replaces the value** | Indexes, expiry, watches, backups, the mirror and purges need no new rule. The row gets a new version, and earlier positions keep the marker |
+
+- The marker now has the value's location, with its block's checksum. It fits, since a node puts no value under 256 bytes in a segment. The tiny values of `--segments all` are not recovered.
+- The first sketch found the rows in the archive, which a purge gives up. The node scans the tables that are new since its last checkpoint instead.
+- `value_loss` stays set for good, so it cannot trigger that scan. The checkpoint has the expiry of the last lost segment, and a node scans only if that is not before its previous checkpoint.
+- The wait of 45 s and the probe of former writers stay: a copy that arrives before the marker also saves the history.
+
+## A mirror's segment
+
+The primary collects its own segment seconds after its checkpoint, and its archive has no value of a rejected write, so it cannot rebuild the blocks.
+
+| Option | Result |
+|---|---|
+| The primary keeps segments until the mirror's checkpoint | Unbounded for a mirror without nodes, and it delays purges |
+| The primary rewrites the rows that the mirror has marked | A fault of the mirror would change versions in the primary, and the mirror has lost the value meanwhile |
+| The leader reads the mirror's segments whenever its checkpoint is late | An overloaded mirror would have its whole backlog read across regions, repeatedly |
+| **On request, the leader overwrites the segment with the values by location** | The object keeps its name, so collection and purges cover it. It costs a GET every 5 s while the mirror's checkpoint stands still |
+
+The mirror waits for a silent primary without a limit, which is harmless since its log does not grow then. The first version took the role of the newest layer as the end of that wait. A promoted database without writes may seal no layer, so it reads the witness.
+`promote` checks the values after its claim, since a check before it would add the whole tail to the failover. So it reports a loss and cannot refuse it.
+
 ## Not built
 
-- **Replacing a marker by a late copy.** Tables and the archive are immutable, so it would be a new write with a new version, and would not repair the history. A writer whose machine is silent for 45 s, or that the checkpointer has never known, therefore counts as dead.
+- **Repairing the history**, by the second option above: `known_issue_late_copy_of_a_lost_segment_repairs_the_history`. It also loses a value that was overwritten before its writer returned, and a sealed database takes no late copy.
+- **Repairing a mirror from the primary's tables**, after a purge or the retention has given up the history. The mirror then records the loss, and its status and `promote` say so.
 - **Reading a mirror's log or tables.** The primary reads only a synchronous mirror's copy of a segment. A `stale` read of the mirror's nodes returns any other value that it has.

@@ -1,17 +1,24 @@
 //! Stops the old primary of a promotion that loses writes. A synchronous one stops by itself.
 //!
 //! Invariant: once [`fence_primary`] has returned, the old primary commits or acknowledges no later request.
+use std::time::Duration;
+
 use futures::future::BoxFuture;
 use slotdb_checkpoint::StorageError;
 use slotdb_format::cluster_version::ClusterVersion;
+use slotdb_format::ids::DatabaseId;
 use slotdb_format::model::MirrorSetting;
 use slotdb_format::stored::witness::WITNESS_LEASE;
+use slotdb_format::wire::MIRROR_SLOT_INTERVAL;
 use slotdb_txn::Catalog;
 
-use crate::MirrorBucket;
+use crate::epoch::{MirrorBucket, read_log};
+use crate::identity::read_mirror_checkpoint;
 
 /// The promoter's clock may be faster than a node's by one part in this many.
 const CLOCK_RATE_DIVISOR: u32 = 10;
+const GROWTH_INTERVAL: Duration = MIRROR_SLOT_INTERVAL.saturating_mul(3);
+const GROWTH_INTERVAL_COUNT: u32 = 3;
 
 /// What a promoter can do about the mirror's primary. Both methods fail with [`StorageError::InvalidArgument`] if the
 /// mirror must not replace it, and with another error if it cannot be reached.
@@ -33,6 +40,22 @@ impl OldPrimary for StoppedPrimary {
     fn stop_commits(&self) -> BoxFuture<'_, Result<(), StorageError>> {
         self.check_stoppable()
     }
+}
+
+/// Whether a leader of the primary is copying to `mirror`. Its last slots may land after it has stopped, so the log must
+/// grow during several consecutive intervals.
+pub async fn is_log_growing(mirror: &impl MirrorBucket, mirror_id: DatabaseId) -> Result<bool, StorageError> {
+    let mut cursor = read_mirror_checkpoint(mirror, mirror_id).await?.record.cursor;
+    for read_index in 0..=GROWTH_INTERVAL_COUNT {
+        if read_index > 0 {
+            mirror.start_timer(GROWTH_INTERVAL).await;
+        }
+        let Some(tail) = read_log(mirror, cursor, drop).await? else { return Ok(false) };
+        if std::mem::replace(&mut cursor, tail.get_cursor()).head == cursor.head && read_index > 0 {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Whether every node of the primary keeps to the lease. `catalog` is the mirror's. Nodes of version 5 have no lease.

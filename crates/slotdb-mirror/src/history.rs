@@ -36,6 +36,7 @@ pub fn restart_history(record: &mut CheckpointRecord, erased_position: Position)
     let position = erased_position.min(record.catalog.get_purge_position());
     let purge = PurgeProgress { position, finished_position: position, ..PurgeProgress::default() };
     record.history = RetainedHistory { purge, ..RetainedHistory::default() };
+    record.engine.last_marker_time = Timestamp(0);
     // The erasure must continue even if the database gets no write.
     record.engine.next_due_at = Some(record.cursor.head.time);
 }

@@ -15,7 +15,7 @@ mod witness;
 
 pub use copy::{CopyTask, finish_copy, run_copy};
 pub use epoch::MirrorBucket;
-pub use fence::{OldPrimary, StoppedPrimary};
+pub use fence::{OldPrimary, StoppedPrimary, is_log_growing};
 pub use history::{create_seed_cursor, draw_start_position, get_first_slot, restart_history};
 pub use identity::{read_mirror_checkpoint, require_location};
 pub use promotion::{Promoter, Promotion, find_promotion};

@@ -60,8 +60,7 @@ async fn recover_rows(context: &Arc<Context>, copies: &LateCopies) -> Result<(),
             byte_count <= MAX_VALUE_BYTES
         };
         let row_count = rows.iter().take(MAX_MUTATIONS).take_while(is_within_limit).count().max(1);
-        let submission = submit_transaction(context, create_transaction(&rows[..row_count]));
-        match tokio::time::timeout(DEFAULT_TIMEOUT * row_count.ilog2().max(1), submission).await?? {
+        match submit_transaction(context, create_transaction(&rows[..row_count])).await? {
             Outcome::Committed => {
                 tracing::warn!(row_count, "recovered values that a checkpoint had recorded as lost");
                 rows.drain(..row_count);
@@ -87,7 +86,7 @@ fn create_transaction(rows: &[RecoverableRow]) -> Transaction {
     Transaction { checks, mutations, idempotency_key: None }
 }
 
-/// One attempt, under a writer id of its own.
+/// Under a writer id of its own. The node resends it to each new leader until it has a verdict or a refusal.
 async fn submit_transaction(context: &Arc<Context>, transaction: Transaction) -> Result<Outcome, RecoveryError> {
     let label = ClientLabel::new("value-recovery".to_owned(), Access::ADMIN.get_name());
     let mut connection = Connection::from_stream(connect_local(context, Access::ADMIN.into(), label));

@@ -1,7 +1,9 @@
 //! `slotdb promote` and `slotdb lost-writes`.
+use std::future::pending;
 use std::process::ExitCode;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
+use futures::FutureExt;
 use serde::Serialize;
 use serde_json::json;
 use slotdb::json::{JsonKey, JsonValue};
@@ -9,16 +11,16 @@ use slotdb::model::{Intent, Name, Operation};
 use slotdb_backup::{
     LogEntry, list_unfolded_inserts, promote_database, read_mirror_setting, read_promotion, scan_log, seal_database,
 };
-use slotdb_checkpoint::{ValueLoss, read_newest};
+use slotdb_checkpoint::read_newest;
 use slotdb_format::log::DatabaseSeal;
-use slotdb_format::stored::witness::WitnessStatus;
-use slotdb_mirror::{Promotion, read_witness};
+use slotdb_format::stored::witness::{Witness, WitnessStatus};
+use slotdb_mirror::{MirrorTail, Promotion, read_witness};
 use slotdb_store::{ObjectClient, StorageError};
 
 use super::Source;
 use super::log::{describe_entry, format_entry};
 use super::old_primary::{OldPrimaryArgs, PrimaryBucket};
-use crate::data::output::{Incomplete, Printer, escape_controls, format_key, format_time, format_value};
+use crate::data::output::{Incomplete, Printer, escape_controls, format_key, format_time, format_value, print_message};
 use crate::mirror::{MirrorAccessArgs, WitnessAccessArgs};
 
 #[derive(clap::Args)]
@@ -66,11 +68,18 @@ pub async fn run_promote(args: PromoteArgs, source: &Source, printer: &mut Print
     let deciding_witness = third_bucket.as_ref().unwrap_or(&source.client);
     let primary = PrimaryBucket::new(args.old_primary, source, &witness);
     let old_primary = args.accept_loss.then(|| primary.to_old_primary());
-    // The promotion itself reports a checkpoint that cannot be read.
-    let has_lost_values = read_newest(&source.client)
-        .await
-        .is_ok_and(|newest| newest.record.engine.value_loss == ValueLoss::MarkedByMirror);
-    let result = promote_database((&source.client, third_bucket.as_ref()), witness.mirror_id, old_primary).await;
+    // A promotion that has begun must finish, and it reports a marked removal itself.
+    let is_attached = |witness: &Witness| witness.status == WitnessStatus::Attached;
+    if is_attached(&witness) && read_witness(deciding_witness).await?.is_some_and(|(witness, _)| is_attached(&witness))
+    {
+        primary.check_operator_statements().await?;
+    }
+    let tail = MirrorTail { mirror: &source.client, mirror_id: witness.mirror_id, end: None };
+    let result = tokio::select! {
+        result = promote_database((&source.client, third_bucket.as_ref()), witness.mirror_id, old_primary) => result,
+        // A promotion that is not lossless reads the values itself, and waits for a missing segment.
+        never = repair_segments(&tail, &primary).then(|_| pending()), if args.accept_loss => never,
+    };
     let promotion @ Promotion { fork_position, start_position, fork_time } = match result {
         Ok(promotion) => promotion,
         Err(error) if !may_have_begun(&error, primary.has_failed_check(), deciding_witness).await => {
@@ -79,6 +88,12 @@ pub async fn run_promote(args: PromoteArgs, source: &Source, printer: &mut Print
         Err(error) => {
             return Err(Incomplete::new(&error.into(), "the promotion may have begun; run the command again").into());
         }
+    };
+    // The mirror's nodes already serve, so this read does not delay the takeover.
+    let has_lost_values = promotion.is_lossless() && {
+        let result = check_lost_values(MirrorTail { end: Some(fork_position), ..tail }, &primary).await;
+        let advice = "the mirror is promoted, but its values are not checked; run the command again";
+        result.map_err(|error| Incomplete::new(&error.into(), advice))?
     };
     let database_id = witness.mirror_id.to_string();
     let result = json!({
@@ -94,7 +109,40 @@ pub async fn run_promote(args: PromoteArgs, source: &Source, printer: &mut Print
         };
         format!("{url} is promoted. It has the writes up to position {fork_position}{time}, {outcome}\ndatabase: {database_id}")
     })?;
+    if has_lost_values && !args.accept_loss {
+        printer.flush()?;
+        let advice = "run the command again within 45 s with --primary and --primary-endpoint of a bucket that answers, or \
+            take those rows from a restore of the old primary";
+        return Err(Incomplete::new(&anyhow!("the mirror is promoted, but its bucket has lost values"), advice).into());
+    }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Replaces the unreadable segments of `tail` from the old primary, if that answers. Returns whether none remains.
+async fn repair_segments(
+    tail: &MirrorTail<'_, ObjectClient>,
+    primary: &PrimaryBucket<'_>,
+) -> Result<bool, StorageError> {
+    let names = tail.find_unreadable_segments().await?;
+    if names.is_empty() {
+        return Ok(true);
+    }
+    let replace = async {
+        let client = ObjectClient::from_bucket(&primary.find_bucket().await?);
+        anyhow::Ok(tail.replace_segments(&client, &names).await?.is_empty())
+    };
+    let result = replace.await.inspect_err(|error| {
+        print_message(format_args!("warning: cannot repair {} segments from the old primary: {error:#}", names.len()))
+    });
+    Ok(result.unwrap_or(false))
+}
+
+/// Whether a value of the promoted mirror is unreadable after a repair, or one of its own checkpoints has recorded a loss.
+async fn check_lost_values(
+    tail: MirrorTail<'_, ObjectClient>,
+    primary: &PrimaryBucket<'_>,
+) -> Result<bool, StorageError> {
+    Ok(!repair_segments(&tail, primary).await? || read_newest(tail.mirror).await?.record.engine.last_marker_time.0 > 0)
 }
 
 /// The first write of a promotion raises `deciding_witness`. After an error of the store, that PUT may still land.

@@ -339,7 +339,7 @@ fn seal_waits_until_the_stored_inserts_are_logged() {
 fn mirror_has_the_values_of_segments() {
     let regions = Regions { east: Store::start(), west: Store::start() };
     // No checkpoint has the values, so the seed reads them from the segments.
-    let arguments = ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", "600000", "--segments", "all"];
+    let arguments = ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", "600000", "--segments", "only"];
     let primary = Server::start(&mut create_command(&regions.east, &regions.west, LIVE, &arguments));
     run_client(&primary, &["create-table", "seats"]);
     let put_referenced_row = |key: &str| {
@@ -359,7 +359,7 @@ fn mirror_has_the_values_of_segments() {
 /// Seats 1 to 3 are in segments of both regions, and in no checkpoint for `layer_age_ms`. Returns the last position.
 fn write_mirrored_segments(layer_age_ms: &str) -> (Regions, Server, Value) {
     let regions = Regions { east: Store::start(), west: Store::start() };
-    let arguments = ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", layer_age_ms, "--segments", "all"];
+    let arguments = ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", layer_age_ms, "--segments", "only"];
     let primary = Server::start(&mut create_command(&regions.east, &regions.west, LIVE, &arguments));
     run_client(&primary, &["create-table", "seats"]);
     add_mirror(&regions.east, &regions.west, &primary, [LIVE, MIRROR]).expect_exit_code(0);
@@ -397,7 +397,7 @@ fn primary_repairs_a_segment_of_the_mirror_after_its_writer_has_ended() {
     let (regions, primary, position) = write_mirrored_segments("600000");
     drop(primary);
     delete_segments(&regions.west, MIRROR);
-    assert_mirrored_values(&regions, &regions.start_primary_node(), &position, slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT);
+    assert_mirrored_values(&regions, &regions.start_primary_node(), &position, Duration::ZERO);
 }
 
 /// The writer lists the mirror's segments, which shows no flipped bit.
@@ -436,8 +436,7 @@ fn assert_mirrored_values(regions: &Regions, primary: &Server, position: &Value,
 }
 
 /// The primary's first node has ended, so no node has the segments in memory, and a purge has given up their history.
-#[test]
-fn mirror_that_has_lost_values_continues_and_its_status_verification_and_promotion_say_so() {
+fn lose_segments_after_a_purge() -> (Regions, Server, Value) {
     let (regions, primary, position) = write_mirrored_segments("600000");
     drop(primary);
     let primary = regions.start_primary_node();
@@ -449,6 +448,19 @@ fn mirror_that_has_lost_values_continues_and_its_status_verification_and_promoti
         record.get_oldest_head().position >= purge_position
     });
     delete_segments(&regions.west, MIRROR);
+    (regions, primary, position)
+}
+
+#[test]
+#[should_panic(expected = "was lost with object")]
+fn known_issue_primary_repairs_a_segment_of_the_mirror_after_a_purge() {
+    let (regions, primary, position) = lose_segments_after_a_purge();
+    assert_mirrored_values(&regions, &primary, &position, slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT);
+}
+
+#[test]
+fn mirror_that_has_lost_values_continues_and_its_status_verification_and_promotion_say_so() {
+    let (regions, primary, position) = lose_segments_after_a_purge();
     let mirror = regions.start_mirror_node();
     std::thread::sleep(slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT);
     wait_until("the mirror has a checkpoint", || {
@@ -460,6 +472,44 @@ fn mirror_that_has_lost_values_continues_and_its_status_verification_and_promoti
     regions.west.run_command(MIRROR, &["verify"]).expect_exit_code(1);
     regions.west.run_command(MIRROR, &["promote"]).expect_error("the mirror has lost values");
     assert_eq!(regions.run_promote().expect_exit_code(0).parse_lines()[0]["is_lossless"], false);
+}
+
+#[test]
+fn promotion_takes_a_lost_segment_from_the_old_primary() {
+    for arguments in [&["promote", "--json"][..], &["promote", "--json", "--accept-loss"]] {
+        let (regions, primary, _) = write_mirrored_segments("600000");
+        let is_lossless = arguments.len() == 2;
+        if !is_lossless {
+            run_client(&primary, &["mirror", "set", "--mode", "async"]);
+        }
+        drop(primary);
+        delete_segments(&regions.west, MIRROR);
+        let mut command = regions.west.create_command(MIRROR, arguments);
+        let output = Output::collect(command.env("SLOTDB_PRIMARY_ENDPOINT", regions.east.emulator.get_endpoint()), b"");
+        assert_eq!(output.expect_exit_code(0).parse_lines()[0]["is_lossless"], is_lossless);
+        assert_eq!(scan_values(&regions.start_mirror_node(), &["seats"]), json!([1, 2, 3]));
+    }
+}
+
+#[test]
+fn promotion_reports_a_lost_segment_before_and_after_a_checkpoint_has_recorded_it() {
+    let (regions, primary, position) = write_mirrored_segments("600000");
+    drop(primary);
+    delete_segments(&regions.west, MIRROR);
+    let assert_loss = || {
+        let output = regions.west.run_command(MIRROR, &["promote", "--json"]).expect_exit_code(4);
+        assert_eq!(output.parse_lines()[0]["is_lossless"], false);
+    };
+    // Until the promotion, this node waits for the primary.
+    let node = regions.start_mirror_node();
+    assert_loss();
+    std::thread::sleep(slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT);
+    wait_until("a checkpoint has the markers", || {
+        let record = regions.west.runtime.block_on(read_newest(&regions.west.open_client(MIRROR))).unwrap().record;
+        Some(record.cursor.head.position.0) >= position.as_u64()
+    });
+    node.run_client(&["get", "seats", "2"]).expect_error("row (2) of table \"seats\" was lost");
+    assert_loss();
 }
 
 #[test]

@@ -244,9 +244,53 @@ fn forced_removal_without_a_witness_leaves_no_second_database() {
     };
     remove_mirror().expect_exit_code(1).expect_error("--mode async");
     run_client(&primary, &["mirror", "set", "--mode", "async"]);
+    wait_until("the removal is refused since the nodes reach the mirror", || {
+        remove_mirror().expect_exit_code(1).stderr.contains("the primary's nodes reach it")
+    });
+    deployment.cut_off_nodes("west");
+    wait_until("the nodes report an error", || get_status(&primary)["error"].is_string());
     remove_mirror().expect_exit_code(0);
     deployment.store.run_command(MIRROR, &["promote", "--accept-loss"]).expect_error("has been removed");
     put_row(&primary, &["seats", "1", "10"]);
+}
+
+#[test]
+fn synchronous_mirror_that_a_forced_removal_has_not_marked_is_not_promoted_beside_its_primary() {
+    let ((deployment, primary), other_store) = (Deployment::start(None, "sync"), Store::start());
+    deployment.cut_off_nodes("west");
+    wait_until("the nodes report an error", || get_status(&primary)["error"].is_string());
+    let mut command = deployment.create_mirror_command(&primary.addresses, &["remove", "--force"]);
+    Output::collect(command.env("SLOTDB_ENDPOINT", other_store.emulator.get_endpoint()), b"").expect_exit_code(0);
+    put_row(&primary, &["seats", "1", "10"]);
+    deployment.store.run_command(MIRROR, &["promote"]).expect_exit_code(1).expect_error("has been removed");
+    assert_eq!(deployment.read_witness_status(MIRROR), WitnessStatus::Attached);
+}
+
+#[test]
+fn primary_stopped_is_refused_while_a_node_renews_the_lease_or_copies_the_log() {
+    let (deployment, primary) = Deployment::start(None, "async");
+    let is_done = AtomicBool::new(false);
+    let output = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            deployment.store.runtime.block_on(async {
+                let database = Database::connect([primary.addresses.clone()]).await.unwrap();
+                while !is_done.load(Ordering::Relaxed) {
+                    _ = database.transaction().put("seats", 1, vec![0]).commit().await;
+                }
+            })
+        });
+        let output = deployment.promote_without_primary(&["--primary-stopped"]);
+        is_done.store(true, Ordering::Relaxed);
+        output
+    });
+    output.expect_exit_code(1).expect_error("is copying its log");
+
+    deployment.cut_off_nodes("west");
+    let promote = || deployment.store.run_command(MIRROR, &["promote", "--accept-loss", "--primary-stopped"]);
+    promote().expect_exit_code(1).expect_error("is renewing its lease");
+    assert_eq!(deployment.read_witness_status(MIRROR), WitnessStatus::Attached);
+    drop(primary);
+    promote().expect_exit_code(0);
 }
 
 #[test]
