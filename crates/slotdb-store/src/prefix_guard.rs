@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::stored::lease::{IDLE_RENEWAL_INTERVAL, RENEWAL_INTERVAL};
 use slotdb_format::time::Instant;
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::read_monotonic_clock;
@@ -24,6 +25,7 @@ pub(crate) const OBSERVATION_INTERVAL: Duration = MIN_PAUSE.checked_div(4).expec
 pub(crate) struct PrefixGuard {
     database_id: DatabaseId,
     history: Mutex<Interruptions>,
+    checked: Notify,
     /// Cancelled once the prefix has shown another database.
     pub replacement: CancellationToken,
 }
@@ -58,7 +60,7 @@ impl PrefixGuard {
     /// The caller has just read `database_id` in the prefix.
     pub fn new(database_id: DatabaseId) -> Self {
         let history = Mutex::new(Interruptions { observed_at: read_monotonic_clock(), ..Interruptions::default() });
-        Self { database_id, history, replacement: CancellationToken::new() }
+        Self { database_id, history, checked: Notify::new(), replacement: CancellationToken::new() }
     }
 
     /// For each attempt on the node's own bucket, on any route.
@@ -67,16 +69,21 @@ impl PrefixGuard {
     }
 
     /// Returns at once unless the node has been interrupted. `read_id` gives the id in the prefix. Each caller sends its
-    /// own GET, so that no slot waits for a bulk request or for a thread of low priority.
+    /// own GET, so that no slot waits for a bulk request or for a thread of low priority, and the first answer serves all.
     pub async fn require_database<F: Future<Output = Result<Option<DatabaseId>, String>>>(
         &self,
         read_id: impl Fn() -> F,
     ) -> Result<(), String> {
         while self.needs_check() {
             let sent_at = read_monotonic_clock();
-            match read_id().await? {
+            let id = tokio::select! {
+                id = read_id() => id?,
+                () = self.checked.notified() => continue,
+            };
+            match id {
                 Some(id) if id == self.database_id => {
                     self.history.lock().unchecked_since.take_if(|since| *since <= sent_at);
+                    self.checked.notify_waiters();
                 }
                 Some(id) => {
                     self.replacement.cancel();
