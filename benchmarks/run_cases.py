@@ -83,6 +83,8 @@ CASES: dict[str, tuple[str, str]] = {
             "kill-all",
         )
     },
+    # Run it with --duration 600 --fault-count 20.
+    "national-random-faults": (f"{NATIONAL} --scale 0.55 --fault random", f"{FAILOVER} refused memory"),
     "tail": ("--storage-profile tail", ""),
     "s3": ("--storage-profile s3", ""),
     "degraded": ("--storage-profile degraded", "leaders"),

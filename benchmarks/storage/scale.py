@@ -73,7 +73,7 @@ def load_database(arguments: argparse.Namespace, bucket: list[str]) -> None:
 class Cluster:
     def __init__(self, arguments: argparse.Namespace, bucket: list[str], processes: Processes) -> None:
         self.slotdb = arguments.slotdb
-        self.serve = [arguments.slotdb, "serve", *bucket, "--no-http", *arguments.node_arguments]
+        self.serve = [arguments.slotdb, "bench", "node", *bucket, "--no-http", *arguments.node_arguments]
         self.processes = processes
         self.nodes = {address: node for node, address in (processes.start_server(self.serve) for _ in range(3))}
         self.flags = ["--nodes", ",".join(self.nodes)]
@@ -144,7 +144,7 @@ def main() -> None:
     parser.add_argument("--interval", type=int, default=15, help="seconds between starts of an empty node")
     parser.add_argument("--kill-leader", action="store_true")
     parser.add_argument("--timeline", help="path of a CSV file for the latencies over time")
-    parser.add_argument("node_arguments", nargs="*", help="passed to every `slotdb serve`")
+    parser.add_argument("node_arguments", nargs="*", help="passed to every node, such as --machine-memory-mib 4096")
     arguments = parser.parse_args()
     os.environ.update(AWS_ACCESS_KEY_ID="storage", AWS_SECRET_ACCESS_KEY="emulator", SLOTDB_LOG="warn")
     with tempfile.TemporaryDirectory() as directory, Processes() as processes:

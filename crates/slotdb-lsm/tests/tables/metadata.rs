@@ -98,3 +98,16 @@ fn blocks_evict_no_filter_and_a_lower_capacity_evicts_both() {
     assert_eq!(cache.get_used_sizes(), CacheSizes::default());
     assert!(count_reads(1) > 0);
 }
+
+#[test]
+#[should_panic(expected = "lookups of absent keys have read the store")]
+fn known_issue_new_keys_need_reads_once_the_filters_exceed_the_memory() {
+    let (store, run, mut random) = create_run();
+    let (_, reader) = store.open_configured_reader(&[run], SMALL_CONFIG);
+    block_on(reader.warm_caches(&[])).unwrap();
+    store.take_read_totals();
+    for _ in 0..200 {
+        assert_eq!(block_on(reader.get(&create_key(1, 2 * random.random_range(1..ROW_COUNT) + 1))), Ok(None));
+    }
+    assert!(store.take_read_totals().0 < 10, "lookups of absent keys have read the store");
+}
