@@ -1,6 +1,6 @@
 # After a full backlog, every start passed 4 GiB
 
-The crash loop of known bug 5.1. Found by testers, models. The start is fixed; a running node can still pass 4 GiB, which [stays open](open.md).
+The crash loop of known bug 5.1. Found by testers, models. [A running node](running-node-exceeds-memory.md) was fixed later.
 
 **How it showed.** A node that restarted on 2 GiB of state and 2 GB of values in segments passed 4 GiB before its checkpoints had freed any state, so under a cap it never recovered. A promoted mirror's node did the same on a log of 7 GB.
 
