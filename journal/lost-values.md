@@ -78,5 +78,5 @@ The mirror waits for a silent primary without a limit, which is harmless since i
 ## Not built
 
 - **Repairing the history**, by the second option above: `known_issue_late_copy_of_a_lost_segment_repairs_the_history`. It also loses a value that was overwritten before its writer returned, and a sealed database takes no late copy.
-- **Repairing a mirror from the primary's tables**, after a purge or the retention has given up the history. The mirror then records the loss, and its status and `promote` say so.
+- **Repairing a mirror from the primary's tables**, after a purge or the retention has given up the history. The mirror then records the loss, and its status and `promote` say so: `known_issue_primary_repairs_a_segment_of_the_mirror_after_a_purge`.
 - **Reading a mirror's log or tables.** The primary reads only a synchronous mirror's copy of a segment. A `stale` read of the mirror's nodes returns any other value that it has.

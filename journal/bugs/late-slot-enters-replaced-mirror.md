@@ -14,7 +14,7 @@ A seed renames its tables, so a deletion that is already on its way names none o
 **Wrong guess.** That readers should distrust `complete_below` of a foreign epoch. Within one database that header is true, and is how a lost claim is detected.
 
 **Not fixed.** A database that `serve` creates in a deleted prefix starts at slot 0, and a restore keeps its source's table names. Stop the nodes of a
-database before deleting it.
+database before deleting it. [A later fix](paused-node-writes-to-next-database.md) covers most of that.
 
 **Tests.** `late_slot_of_a_deleted_mirror_stays_out_of_the_next_one`, `late_slot_of_a_deleted_database_stays_out_of_a_restore_into_its_prefix`,
 `node_of_a_deleted_mirror_stops_when_its_prefix_holds_the_next_one`, `late_deletion_by_a_node_of_a_deleted_mirror_names_no_table_of_the_next_one`,
