@@ -5,7 +5,6 @@
 | Script | Cause | Next step |
 |---|---|---|
 | `slotdb-audit run --storage-profile slow`: 3 of 20 runs on a loaded machine stalled for 6.4 to 11.2 s beside a healthy node; the limit is 6 s | Start-up, the lease rule and takeovers add up, and a candidate whose fences mostly hang is kept | Replacing that candidate was tried and undone; see `faults-on-slow-store-stall-writes.md` |
-| `limits/zonal_collection_falls_behind`: while a node is killed every 1.5 s, a zonal bucket [keeps slots for 70 to 81 s](../promise-check-0.5.md) | Not traced | Measure the age of the floor and the progress of each collection. It has no expected failure |
 | A lost segment whose writer is unreachable, or whose copy only the primary has | A silent writer cannot be told from a dead one, and a marker is final | Let a later copy replace a marker; see [the attempts](../lost-values.md). Two expected failures |
 | A hidden pause, for a caller without a clock | [No node can tell](hidden-pause-serves-stale-reads.md) | None is possible |
 | Collapse and stalls under overload, known bugs 4.1 to 4.9 | Lateness creates work: repeated reads of the log, reconnects, resends and jobs | Not attempted. Only 4.8 has an expected failure |
