@@ -159,7 +159,7 @@ impl Liveness {
 }
 
 fn get_ping_deadline(now: Instant, expected_latency: Duration) -> Instant {
-    now + (expected_latency * 5 / 4).clamp(PING_DELAY, get_max_ping_delay())
+    now + (expected_latency * 5 / 4).clamp(PING_DELAY, get_max_ping_delay().max(expected_latency))
 }
 
 pub(super) fn get_max_ping_delay() -> Duration {

@@ -6,9 +6,8 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::RateLimits;
 
 /// A backlog is sent in groups, whose requests share a packet and a system call on each side.
-const GROUP_REQUEST_COUNT: u32 = 8;
-/// A group takes between these fractions of `MAX_INTERVAL`: its timer must be rare, and the node's control prompt.
-const MAX_GROUP_DIVISOR: u32 = 10;
+pub(super) const GROUP_REQUEST_COUNT: u32 = 8;
+/// A group takes at least this fraction of `MAX_INTERVAL`, so that its timer is rare.
 const MIN_GROUP_DIVISOR: u32 = 1000;
 
 #[derive(Default)]
@@ -31,8 +30,7 @@ impl RateLimiter {
             return;
         }
         let interval = interval.min(max_interval);
-        let group_duration =
-            (interval * GROUP_REQUEST_COUNT).clamp(max_interval / MIN_GROUP_DIVISOR, max_interval / MAX_GROUP_DIVISOR);
+        let group_duration = (interval * GROUP_REQUEST_COUNT).clamp(max_interval / MIN_GROUP_DIVISOR, max_interval);
         let group_end = self.group_end.unwrap_or(now + group_duration);
         self.next_send_at = self.next_send_at.max(now) + interval;
         self.group_end = (has_backlog && self.next_send_at + interval <= group_end).then_some(group_end);

@@ -1,9 +1,9 @@
-//! The requests that wait to be sent, the credit that writes need for it, and the rate limits of reads and bulk writes.
+//! The requests that wait to be sent, the credit that writes need for it, and the rate limit of reads.
 //!
 //! Each flow of writes has its own queue and its own credit, so neither a read nor an urgent or small write waits behind
 //! large ones. A bulk write also counts the smaller ones against its limit: each of thousands of connections has a large
 //! order so rarely that no limit of its own flow would hold it back. Among the requests that may be sent, bulk writes are last, and otherwise the oldest is first. See
-//! `journal/credits.md` and `journal/rate-limits.md`.
+//! `journal/credits.md` and `journal/read-turns.md`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,8 +12,8 @@ use slotdb_format::ids::RequestId;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{CreditLimits, RateLimits, WriteCharge};
 
-use super::liveness::get_max_ping_delay;
-use super::rate_limiter::RateLimiter;
+use super::liveness::{MAX_PING_TIMEOUT, get_max_ping_delay};
+use super::rate_limiter::{GROUP_REQUEST_COUNT, RateLimiter};
 
 /// Each answer shortens the intervals that an earlier connection has set by this fraction.
 const INHERITED_INTERVAL_DIVISOR: u32 = 8;
@@ -154,16 +154,13 @@ impl SendQueue {
 
     /// The current connection has been replaced.
     pub fn inherit_rate_limits(&mut self) {
-        self.are_rate_limits_inherited = self.rate_limits != RateLimits::default();
+        self.are_rate_limits_inherited = !self.rate_limits.read_interval.is_zero();
     }
 
     pub fn set_rate_limits(&mut self, now: Instant, limits: RateLimits) {
         let previous = std::mem::replace(&mut self.rate_limits, limits);
         self.are_rate_limits_inherited = false;
         self.reads.rate_limiter.change_interval(now, previous.read_interval, limits.read_interval);
-        for flow in &mut self.flows {
-            flow.rate_limiter.change_interval(now, previous.bulk_interval, limits.bulk_interval);
-        }
     }
 
     /// A node sends no rate limits while it needs none, so the inherited ones end gradually.
@@ -171,25 +168,17 @@ impl SendQueue {
         (self.read_window, self.bulk_window) = (self.read_window.saturating_add(1), self.bulk_window.saturating_add(1));
         self.inherited_bulk_limit = self.inherited_bulk_limit.saturating_mul(2);
         if self.are_rate_limits_inherited {
-            let RateLimits { read_interval, bulk_interval } = &mut self.rate_limits;
-            for interval in [read_interval, bulk_interval] {
-                *interval = *interval / INHERITED_INTERVAL_DIVISOR * (INHERITED_INTERVAL_DIVISOR - 1);
-            }
+            let interval = &mut self.rate_limits.read_interval;
+            *interval = *interval / INHERITED_INTERVAL_DIVISOR * (INHERITED_INTERVAL_DIVISOR - 1);
             self.inherit_rate_limits();
         }
     }
 
     /// Call it after the request has left its queue.
     pub fn record_sent(&mut self, now: Instant, class: RequestClass) {
-        let (interval, flow) = match class {
-            RequestClass::Read => (self.rate_limits.read_interval, &mut self.reads),
-            RequestClass::Write(charge) if !charge.is_urgent && !self.rate_limits.bulk_interval.is_zero() => {
-                let duration = self.rate_limits.bulk_interval.saturating_mul(charge.get_cost() as u32);
-                (duration / RateLimits::BULK_UNIT_COST, self.get_flow(charge))
-            }
-            _ => return,
-        };
-        flow.rate_limiter.record_sent(now, interval, !flow.queued.is_empty());
+        if matches!(class, RequestClass::Read) {
+            self.reads.rate_limiter.record_sent(now, self.rate_limits.read_interval, !self.reads.queued.is_empty());
+        }
     }
 
     /// Keeps the deadline from staying in the past while the socket is full.
@@ -255,9 +244,10 @@ impl SendQueue {
         let is_only_bulk = self.in_flight_count + self.stored_in_flight_count == self.bulk_in_flight_count;
         let usual_latency = if is_only_bulk { self.bulk_latency } else { Duration::ZERO };
         // Thousands of connections may wait for their turns, and their pings would add to the node's work.
-        let has_urgent_write = self.in_flight_count > self.without_cost_in_flight_count + self.bulk_in_flight_count;
-        let is_limited = !self.rate_limits.read_interval.is_zero() && !has_urgent_write;
-        self.has_in_flight().then(|| if is_limited { get_max_ping_delay() } else { usual_latency })
+        let has_write = self.in_flight_count + self.stored_in_flight_count > self.without_cost_in_flight_count;
+        let turn_wait = self.rate_limits.read_interval.saturating_mul(GROUP_REQUEST_COUNT);
+        let limited_latency = turn_wait.saturating_add(get_max_ping_delay()).min(MAX_PING_TIMEOUT);
+        self.has_in_flight().then_some(if has_write || turn_wait.is_zero() { usual_latency } else { limited_latency })
     }
 
     /// One outlier does not delay a ping.

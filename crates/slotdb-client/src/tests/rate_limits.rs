@@ -23,9 +23,9 @@ impl Scenario {
         (0..count).map(|_| self.start_request(create_read(Query::Get { keys: Vec::new() }))).collect()
     }
 
-    fn set_rate_limits(&mut self, read_interval_ms: u64, bulk_interval_ms: u64) {
-        let [read_interval, bulk_interval] = [read_interval_ms, bulk_interval_ms].map(Duration::from_millis);
-        self.respond(ClientResponse::RateLimits(RateLimits { read_interval, bulk_interval }));
+    fn set_rate_limits(&mut self, read_interval_ms: u64) {
+        let read_interval = Duration::from_millis(read_interval_ms);
+        self.respond(ClientResponse::RateLimits(RateLimits { read_interval, ..RateLimits::default() }));
     }
 
     /// Answers the requests that are sent now, and returns their number.
@@ -64,7 +64,7 @@ impl Scenario {
 fn backlog_is_sent_in_groups_at_the_rate_and_refused_at_half_of_its_timeout() {
     let mut scenario = Scenario::new();
     let reads = scenario.start_gets(1000);
-    scenario.set_rate_limits(10, 0);
+    scenario.set_rate_limits(10);
     assert_eq!(scenario.answer_for_ms(4000), [8; 50]);
     assert_eq!(scenario.get_result(reads[999]), None);
     scenario.answer_for_ms(1000);
@@ -72,12 +72,12 @@ fn backlog_is_sent_in_groups_at_the_rate_and_refused_at_half_of_its_timeout() {
 }
 
 #[test]
-fn holds_and_watches_pass_the_limited_reads_and_bulk_writes_of_their_client() {
+fn writes_and_watches_pass_the_limited_reads_of_their_client() {
     let mut scenario = Scenario::new();
     scenario.start_gets(3);
     (0..3).for_each(|_| _ = scenario.start_request(create_transaction(1000)));
-    scenario.set_rate_limits(1000, 1000);
-    assert_eq!(scenario.answer_requests(), 2);
+    scenario.set_rate_limits(2000);
+    assert_eq!(scenario.answer_requests(), 1 + 3);
     let (table, range) = ("seats".into(), KeyRange::all());
     let probe = Query::Scan { table, index: None, range, is_reverse: false, limit: 1, selection: None };
     let watch_reads = [Query::WatchProgress, Query::Tables, probe].map(create_read);
@@ -85,29 +85,31 @@ fn holds_and_watches_pass_the_limited_reads_and_bulk_writes_of_their_client() {
         scenario.start_request(request);
     }
     assert_eq!(scenario.answer_requests(), 5);
-    assert!(scenario.answer_for_ms(999).is_empty());
-    scenario.set_rate_limits(0, 0);
-    assert_eq!(scenario.answer_requests(), 4);
+    assert!(scenario.answer_for_ms(1999).is_empty());
+    scenario.set_rate_limits(0);
+    assert_eq!(scenario.answer_requests(), 2);
 }
 
 #[test]
-fn bulk_write_delays_the_next_in_proportion_to_its_cost() {
-    let counts = [700, 2700].map(|value_bytes| {
-        let mut scenario = Scenario::new();
-        (0..200).for_each(|_| _ = scenario.start_request(create_transaction(value_bytes)));
-        scenario.set_rate_limits(0, 10);
-        scenario.answer_for_ms(1500).iter().sum::<usize>()
-    });
-    assert!((145..165).contains(&counts[0]) && (45..60).contains(&counts[1]), "{counts:?}");
+fn reads_below_the_rate_form_groups_too() {
+    let mut scenario = Scenario::new();
+    scenario.start_gets(1);
+    scenario.set_rate_limits(10);
+    let send_read = |_| {
+        scenario.start_gets(1);
+        scenario.answer_for_ms(20)
+    };
+    assert_eq!(Vec::from_iter((0..13).flat_map(send_read)), [2, 4, 4, 4]);
 }
 
 #[test]
 fn rate_limit_survives_its_connection_and_ends_on_a_node_that_sets_none() {
     let mut scenario = Scenario::new();
     scenario.start_gets(1000);
-    scenario.set_rate_limits(200, 0);
+    scenario.set_rate_limits(200);
     scenario.reset_connection();
-    assert_eq!(scenario.answer_for_ms(150), [1]);
+    // One group, whose first part is the window of a new connection.
+    assert_eq!(scenario.answer_for_ms(150), [4, 6]);
     scenario.answer_for_ms(4500);
     assert_eq!(scenario.results.values().filter(|result| result.is_ok()).count(), 1000);
 }
@@ -129,11 +131,13 @@ fn backlog_starts_slowly_after_a_lost_connection() {
 
 #[test]
 fn client_waits_longer_for_a_node_that_limits_it_unless_a_hold_is_in_flight() {
-    for (read_interval_ms, has_hold, expected_ms) in [(0, false, 100), (10, false, 250), (10, true, 100)] {
+    for (read_interval_ms, has_hold, expected_ms) in
+        [(0, false, 100), (10, false, 330), (2000, false, 1650), (10, true, 100)]
+    {
         let mut scenario = Scenario::new();
         scenario.start_gets(1);
         has_hold.then(|| scenario.start_request(create_hold()));
-        scenario.set_rate_limits(read_interval_ms, 0);
+        scenario.set_rate_limits(read_interval_ms);
         let start = scenario.now;
         while scenario.disconnected_ids.is_empty() {
             scenario.take_messages();

@@ -32,7 +32,6 @@ use crate::Access;
 use crate::budget::{Reservation, get_metered_bytes};
 use crate::clients::{ReadAdmission, ReadKind, SharedOutput};
 use crate::context::Context;
-use crate::cpu_clock::read_thread_cpu_time;
 use crate::inputs::{Event, InputQuota, SizedEvent};
 use crate::read_executor::{InlineBudget, MAX_INLINE_DURATION};
 use crate::reads::FirstPoll;
@@ -125,7 +124,7 @@ pub async fn serve_client(
         input_reservation: Reservation::new(context.clients.buffer_budget.clone()),
         events: Vec::new(),
         first_read_at: None,
-        inline_cpu_time: None,
+        has_frequent_read: false,
         inline_budget: &context.reads.inline_budgets[context.clients.get_shard_index(connection_id)],
         read_turns: has_socket.then(|| ReadTurns::new(dispatcher.clone())),
         dispatcher,
@@ -181,9 +180,8 @@ struct ClientConnection<'a> {
     events: Vec<SizedEvent>,
     /// When the first read of the current run of frames was decoded.
     first_read_at: Option<std::time::Instant>,
-    /// The thread's, when it started the first of those itself. Their cost includes sending the results, which takes longer
-    /// than finding a small one, and excludes the time for which the thread is preempted.
-    inline_cpu_time: Option<Duration>,
+    /// The connection is frequent, and one of those has not waited for a turn.
+    has_frequent_read: bool,
     inline_budget: &'a InlineBudget,
     /// `None` for an in-process connection, which serves many callers and so may use all read threads.
     read_turns: Option<ReadTurns>,
@@ -200,11 +198,12 @@ impl ClientConnection<'_> {
         loop {
             handled_bytes += self.handle_frames(task)?;
             let mut output = self.output.lock();
+            // Sending a small result takes longer than finding it.
+            let flushed_at = std::mem::take(&mut self.has_frequent_read).then(std::time::Instant::now);
             output.flush();
-            if let Some((started_at, cpu_time)) = self.first_read_at.zip(self.inline_cpu_time.take()) {
-                self.inline_budget
-                    .charge_interval(started_at, started_at + read_thread_cpu_time().saturating_sub(cpu_time));
-            }
+            flushed_at
+                .into_iter()
+                .for_each(|start| self.inline_budget.charge_interval(start, std::time::Instant::now()));
             if output.is_failed() {
                 return Poll::Ready(Err(CloseReason::OutputFailed));
             }
@@ -410,10 +409,11 @@ impl ClientConnection<'_> {
         let Some((read, first_poll)) = started_read else { return };
         self.pause_suspected_at.take_if(|suspected_at| self.context.reads.is_proved_after(*suspected_at));
         let is_frequent = self.read_turns.as_ref().is_some_and(ReadTurns::is_frequent);
-        if first_poll == FirstPoll::Now {
-            self.inline_cpu_time.get_or_insert_with(read_thread_cpu_time);
-        }
         self.dispatcher.start_read(read, first_poll, is_frequent, &mut self.events);
+        if first_poll == FirstPoll::Now {
+            self.inline_budget.charge_interval(now, std::time::Instant::now());
+            self.has_frequent_read |= is_frequent;
+        }
     }
 
     fn check_read(&mut self, request: &ReadRequest) -> Result<(), RequestError> {

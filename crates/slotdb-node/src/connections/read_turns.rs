@@ -1,40 +1,45 @@
-//! The reads of a connection that sends many, or that already waits for the node's permits, wait here. One task on the
-//! read threads starts them, in turns with the other such connections. The socket is still read, so writes and pings pass.
+//! The reads of a connection that sends many, or that already waits for the node's permits, wait here. Such connections
+//! take turns, and their thread serves all its ready sockets between two turns. So writes, pings and the reads of other
+//! connections wait for one turn, and the turns get only the time that is left.
 //!
-//! A turn that had to wait tells the client how often to send, so that the excess waits there. That interval is only the
-//! rate at which the connection is being served: it withholds no capacity, and ends with the first turn that is free.
-//! See `journal/read-turns.md`.
+//! While many connections wait, each client is told how often to send, so that the excess waits there. That interval
+//! follows from the length of the queue alone, and so ends with it. See `journal/read-turns.md`.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{self, Waker};
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
 use parking_lot::Mutex;
 use slotdb_format::wire::{RateLimits, Refusal};
-use slotdb_lsm::yield_once;
-use tokio::task::coop::unconstrained;
 
 use super::read_dispatcher::{ReadDispatcher, ReceivedRead};
 use crate::budget::Reservation;
-use crate::read_executor::{ReadQueue, ReadQueues};
+use crate::read_executor::{ReadQueue, ThreadTurns};
 use crate::reads::FirstPoll;
 
 /// A connection that sends more is *frequent*, after a burst of as many.
 const MAX_INFREQUENT_READS_PER_SECOND: f64 = 50.0;
 /// Under a rate limit, so is one that sends more than this part of it.
 const INFREQUENT_SHARE_DIVISOR: f64 = 4.0;
-/// A client that reconnects sends all its reads again, so a new connection has no burst.
+/// A client that reconnects sends all its reads again, so a new connection has only this burst. So has
+/// every connection of a thread that sets rate limits.
 const INITIAL_TOKEN_COUNT: f64 = 4.0;
 /// A turn starts no read after this long.
 const TURN_DURATION: Duration = Duration::from_micros(200);
-/// A shorter wait for a turn sets no rate limit.
-const MIN_LIMITED_WAIT: Duration = Duration::from_millis(4);
-/// A rate limit allows at least this many reads for each turn, so that they share their packets.
-const MIN_READS_PER_TURN: usize = 8;
+/// A thread with fewer waiting connections sets no rate limit.
+const MIN_LIMITED_CONNECTION_COUNT: usize = 16;
+/// A rate limit allows this many reads for each turn, so that they share their packets.
+const READS_PER_TURN: usize = 8;
 /// The socket is not read while more waits. It holds the small reads that a client may have in flight.
 const MAX_WAITING_BYTES: usize = 8 << 20;
+
+thread_local! {
+    /// See [`yield_core`].
+    static NEXT_YIELD_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 pub(super) struct ReadTurns {
     /// A token bucket as of `updated_at`, which the connection may overdraw by its capacity.
@@ -45,8 +50,8 @@ pub(super) struct ReadTurns {
     dispatcher: Arc<ReadDispatcher>,
     read_queue: Arc<ReadQueue>,
     queue: Arc<Mutex<WaitingReads>>,
-    /// Of `queue` and of the connection's output, as of the start of the current run of frames.
-    has_task: bool,
+    thread: Arc<ThreadTurns>,
+    /// Of the connection's output, as of the start of the current run of frames.
     read_interval: Duration,
 }
 
@@ -63,6 +68,8 @@ impl ReadTurns {
         let reservation = Reservation::new(dispatcher.context.clients.read_budget.clone());
         let queue = WaitingReads { reads: VecDeque::new(), reservation, has_task: false, blocked_waker: None };
         let read_queue = dispatcher.output.lock().get_read_queue();
+        let context = &dispatcher.context;
+        let thread = context.reads.thread_turns[context.clients.get_shard_index(dispatcher.connection_id)].clone();
         Self {
             token_count: INITIAL_TOKEN_COUNT,
             updated_at: Instant::now(),
@@ -70,7 +77,7 @@ impl ReadTurns {
             dispatcher,
             read_queue,
             queue: Arc::new(Mutex::new(queue)),
-            has_task: false,
+            thread,
             read_interval: Duration::ZERO,
         }
     }
@@ -87,21 +94,19 @@ impl ReadTurns {
         has_time: impl FnOnce(bool) -> bool,
     ) -> Option<(ReceivedRead, FirstPoll)> {
         if read.received_at != self.updated_at {
-            (self.has_task, self.read_interval) =
-                (self.queue.lock().has_task, self.dispatcher.output.lock().get_read_interval());
+            self.read_interval = self.dispatcher.output.lock().get_read_interval();
             self.refill_tokens(read.received_at);
         }
         self.take_tokens(1);
         let is_frequent = self.is_frequent();
-        let is_next =
-            || !self.has_task && self.received.is_empty() && self.dispatcher.context.reads.queue.has_free_turn();
+        let is_next = || self.received.is_empty() && self.thread.waiting_count.load(Relaxed) == 0;
         let first_poll = match self.read_queue.is_waiting_for_node() || (is_frequent && !is_next()) {
             true => None,
             false if has_time(is_frequent) => Some(FirstPoll::Now),
             false if is_frequent => None,
             false => {
                 // Otherwise enough connections that each send few reads would saturate their thread.
-                self.take_tokens(MIN_READS_PER_TURN);
+                self.take_tokens(READS_PER_TURN);
                 Some(FirstPoll::Deferred)
             }
         };
@@ -130,12 +135,19 @@ impl ReadTurns {
         }
         queue.reads.extend(received);
         if !std::mem::replace(&mut queue.has_task, true) {
-            drop(queue);
-            // The first poll takes the position among the turns, so the runtime's own queue holds only granted ones.
-            let mut task = Box::pin(run_turns(self.dispatcher.clone(), self.read_queue.clone(), self.queue.clone()));
-            if unconstrained(&mut task).now_or_never().is_none() {
-                self.dispatcher.context.runtimes.read.spawn(task);
-            }
+            self.thread.waiting_count.fetch_add(1, Relaxed);
+            tokio::spawn(run_turns(
+                self.dispatcher.clone(),
+                self.read_queue.clone(),
+                self.thread.clone(),
+                self.queue.clone(),
+            ));
+        }
+        let read_interval = compute_read_interval(self.thread.waiting_count.load(Relaxed), queue.reads.len());
+        drop(queue);
+        // Turns are rare while the sockets keep the thread busy. A smaller change can wait for one, and share its packet.
+        if read_interval > self.read_interval * 2 {
+            self.dispatcher.output.lock().set_read_interval(read_interval);
         }
     }
 
@@ -157,7 +169,9 @@ impl ReadTurns {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         let rate = (self.read_interval.as_secs_f64() * INFREQUENT_SHARE_DIVISOR).recip();
         let token_count = self.token_count + elapsed.as_secs_f64() * rate.min(MAX_INFREQUENT_READS_PER_SECOND);
-        self.token_count = token_count.min(MAX_INFREQUENT_READS_PER_SECOND);
+        let is_limited = self.thread.waiting_count.load(Relaxed) >= MIN_LIMITED_CONNECTION_COUNT;
+        self.token_count =
+            token_count.min(if is_limited { INITIAL_TOKEN_COUNT } else { MAX_INFREQUENT_READS_PER_SECOND });
     }
 }
 
@@ -170,45 +184,67 @@ impl WaitingReads {
 }
 
 /// Ends when `queue` is empty, or the connection has closed.
-async fn run_turns(dispatcher: Arc<ReadDispatcher>, read_queue: Arc<ReadQueue>, queue: Arc<Mutex<WaitingReads>>) {
+async fn run_turns(
+    dispatcher: Arc<ReadDispatcher>,
+    read_queue: Arc<ReadQueue>,
+    thread: Arc<ThreadTurns>,
+    queue: Arc<Mutex<WaitingReads>>,
+) {
     loop {
-        let (_turn, wait) =
-            ReadQueues { connection: &read_queue, node: &dispatcher.context.reads.queue }.acquire_turn().await;
-        // Only the read threads continue from here, and they run other tasks between two turns.
-        yield_once().await;
+        read_queue.wait_for_node_permits().await;
+        let _turn = thread.turn.acquire().await;
+        // Unlike a plain wake-up, this also lets the runtime poll the sockets first.
+        tokio::task::yield_now().await;
         if dispatcher.output.lock().is_failed() {
-            return;
+            break;
         }
-        let (started_at, mut events, mut started_count) = (Instant::now(), Vec::new(), 0);
-        while started_count == 0 || (started_at.elapsed() < TURN_DURATION && !read_queue.is_waiting_for_node()) {
+        let (started_at, mut events) = (Instant::now(), Vec::new());
+        loop {
             let Some(read) = queue.lock().take_read() else { break };
             dispatcher.start_read(read, FirstPoll::InTurn, true, &mut events);
-            started_count += 1;
+            if started_at.elapsed() >= TURN_DURATION || read_queue.is_waiting_for_node() {
+                break;
+            }
         }
         if !events.is_empty() {
             dispatcher.context.inputs.push_client_events(events.into_iter());
         }
-        let waiting_count = queue.lock().reads.len();
+        let read_interval = compute_read_interval(thread.waiting_count.load(Relaxed), queue.lock().reads.len());
         let mut output = dispatcher.output.lock();
-        output.set_read_interval(compute_read_interval(wait, started_count, waiting_count));
+        output.set_read_interval(read_interval);
         output.flush();
         drop(output);
+        if !read_interval.is_zero() {
+            yield_core();
+        }
         let mut queue = queue.lock();
         queue.blocked_waker.take().into_iter().for_each(Waker::wake);
         if queue.reads.is_empty() {
             (queue.reads, queue.has_task) = (VecDeque::new(), false);
-            return;
+            break;
         }
+    }
+    thread.waiting_count.fetch_sub(1, Relaxed);
+}
+
+/// Lets the other threads of a write's path run, which would each wait for the end of this thread's time slice. It then
+/// keeps the core for as long as they had it, so that another busy program cannot starve the reads.
+fn yield_core() {
+    let started_at = Instant::now();
+    if NEXT_YIELD_AT.get() <= Some(started_at) {
+        std::thread::yield_now();
+        NEXT_YIELD_AT.set(Some(started_at + started_at.elapsed() * 2));
     }
 }
 
-/// The interval at which one turn's reads arrive during the wait for the last of `waiting_count`.
-fn compute_read_interval(turn_wait: Duration, started_count: usize, waiting_count: usize) -> Duration {
-    if turn_wait < MIN_LIMITED_WAIT {
+/// The interval at which one turn's reads arrive until the last of `read_count` has started, if the turns of
+/// `connection_count` connections get half of the thread's time. With less time, the queue and so the interval grow.
+fn compute_read_interval(connection_count: usize, read_count: usize) -> Duration {
+    if connection_count < MIN_LIMITED_CONNECTION_COUNT {
         return Duration::ZERO;
     }
-    let turn_count = 1.0 + waiting_count as f64 / started_count.max(1) as f64;
-    turn_wait.mul_f64(turn_count / started_count.max(MIN_READS_PER_TURN) as f64).min(RateLimits::MAX_INTERVAL)
+    let turn_count = connection_count * read_count.div_ceil(READS_PER_TURN).max(1);
+    TURN_DURATION.mul_f64(2.0 * turn_count as f64 / READS_PER_TURN as f64).min(RateLimits::MAX_INTERVAL)
 }
 
 fn get_waiting_bytes(read: &ReceivedRead) -> usize {

@@ -1,12 +1,26 @@
 //! Bounds the time that connection tasks spend executing reads, which verdicts would have to wait for.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+
+use tokio::sync::Semaphore;
 
 /// Reads may occupy one in this many parts of a thread's time.
 const THREAD_SHARE_DIVISOR: u64 = 2;
 /// How far ahead of that share they may run, and so how long the reads of one run of frames may take.
 pub const MAX_INLINE_DURATION: Duration = Duration::from_millis(2);
+
+/// The connections of one thread whose reads wait for a turn.
+pub struct ThreadTurns {
+    pub turn: Semaphore,
+    pub waiting_count: AtomicUsize,
+}
+
+impl Default for ThreadTurns {
+    fn default() -> Self {
+        Self { turn: Semaphore::new(1), waiting_count: AtomicUsize::new(0) }
+    }
+}
 
 /// A rate limiter of one thread, in the form of a virtual clock that each read advances.
 #[repr(align(64))]

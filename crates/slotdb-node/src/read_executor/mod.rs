@@ -17,7 +17,7 @@ use slotdb_txn::Catalog;
 use tokio::sync::Semaphore;
 
 use self::fairness::FairPermits;
-pub use self::inline::{InlineBudget, MAX_INLINE_DURATION};
+pub use self::inline::{InlineBudget, MAX_INLINE_DURATION, ThreadTurns};
 pub use self::queue::{NodeReadQueue, Permits, ReadQueue, ReadQueues};
 use crate::clock::convert_from_std;
 
@@ -34,6 +34,7 @@ pub struct ReadExecutor {
     pub history_permits: Semaphore,
     /// One for each shard of the connections.
     pub inline_budgets: Box<[InlineBudget]>,
+    pub thread_turns: Box<[Arc<ThreadTurns>]>,
     /// Reads that the node's thread has not seen.
     pub view_read_count: AtomicU64,
 }
@@ -46,6 +47,7 @@ impl ReadExecutor {
             queue: NodeReadQueue::new(permits, MAX_COSTLY_READ_BYTES, read_thread_count),
             history_permits: Semaphore::new(MAX_EXECUTING_HISTORY_READS),
             inline_budgets: (0..client_thread_count).map(|_| InlineBudget::default()).collect(),
+            thread_turns: (0..client_thread_count).map(|_| Arc::default()).collect(),
             view_read_count: AtomicU64::new(0),
         }
     }

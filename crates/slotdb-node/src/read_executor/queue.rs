@@ -10,10 +10,9 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, ready};
-use std::time::{Duration, Instant};
 
 use slotdb_format::limits::{MAX_GET_BYTES, MAX_PAGE_BYTES};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::sync::{CancellationToken, PollSemaphore};
 
 use super::fairness::{FairPermit, FairPermits, ReadAccount, ReadCharge};
@@ -86,10 +85,6 @@ impl NodeReadQueue {
             cpu_turns: Arc::new(Semaphore::new(turn_count)),
         }
     }
-
-    pub fn has_free_turn(&self) -> bool {
-        self.cpu_turns.available_permits() > 0
-    }
 }
 
 impl ReadQueue {
@@ -115,6 +110,11 @@ impl ReadQueue {
         *self.node_waiters.borrow() > 0
     }
 
+    /// Returns once no read waits for a permit of the node.
+    pub async fn wait_for_node_permits(&self) {
+        _ = self.node_waiters.subscribe().wait_for(|count| *count == 0).await;
+    }
+
     pub async fn wait_until_closed(&self) {
         self.closed.cancelled().await;
     }
@@ -125,22 +125,9 @@ impl ReadQueue {
     }
 }
 
-impl<'a> ReadQueues<'a> {
-    /// A turn to start further reads, once no earlier one waits for the node's permits. Also returns how long other reads
-    /// have kept it waiting.
-    pub async fn acquire_turn(self) -> (SemaphorePermit<'a>, Duration) {
-        if !self.connection.is_waiting_for_node()
-            && let Ok(turn) = self.node.cpu_turns.try_acquire()
-        {
-            return (turn, Duration::ZERO);
-        }
-        let started_at = Instant::now();
-        _ = self.connection.node_waiters.subscribe().wait_for(|count| *count == 0).await;
-        (self.node.cpu_turns.acquire().await.expect("cpu_turns is never closed"), started_at.elapsed())
-    }
-
+impl ReadQueues<'_> {
     /// Each poll of `read` needs a turn, unless it `is_light`. It holds none while it waits.
-    /// With `has_turn`, the caller holds that of the first.
+    /// With `has_turn`, the first poll is part of a turn of its connection.
     pub async fn run_in_turns<T>(self, is_light: bool, mut has_turn: bool, read: impl Future<Output = T>) -> T {
         let (mut read, mut turns) = (pin!(read), (!is_light).then(|| PollSemaphore::new(self.node.cpu_turns.clone())));
         poll_fn(|context| -> Poll<T> {

@@ -32,6 +32,8 @@ async fn start_uncached_node(emulator: &Emulator) -> ([NodeHandle; 1], MutexGuar
     let mut options = create_options(emulator);
     // No block fits, so every scan needs a GET.
     options.storage.cache_bytes = 2;
+    // On a busy machine too, the view answers every `local` read.
+    options.tuning.max_staleness = TIMEOUT;
     ([start_node(options).await.unwrap()], guard)
 }
 
