@@ -11,6 +11,8 @@ use tokio::task::JoinSet;
 use super::*;
 
 const ROW_COUNT: i64 = 50;
+/// A node's permits for executing reads, without those that only light reads may take.
+const HEAVY_PERMIT_COUNT: u64 = 1536;
 
 /// A node whose rows are only in a checkpoint, and which caches none of them.
 /// One test at a time has the result, since the held GETs of each take thousands of the process's file descriptors.
@@ -126,11 +128,11 @@ async fn reads_stop_when_their_caller_has_gone() {
         let clients = futures::future::join_all((0..64).map(|_| connect_client(&nodes))).await;
         let read_count = nodes[0].get_status().await.unwrap().read_count;
         block_table_reads(&emulator);
-        // These take every permit of the node.
+        // These take every permit of the node that is not reserved, and the rest of them wait for one.
         let handles = clients.iter().map(|client| client.with_consistency(Consistency::Local).with_timeout(timeout));
         let reads: JoinSet<_> = handles.flat_map(|client| (0..32).map(move |_| count_rows(client.clone()))).collect();
         wait_until("the reads have started", async || {
-            nodes[0].get_status().await.unwrap().read_count >= read_count + 2048
+            nodes[0].get_status().await.unwrap().read_count >= read_count + HEAVY_PERMIT_COUNT
         })
         .await;
         if is_closed {

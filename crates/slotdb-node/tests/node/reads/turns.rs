@@ -70,7 +70,6 @@ impl Reader {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn waiting_reads_are_limited_let_a_write_pass_and_do_not_start_after_their_timeout() {
-    const HEAVY_PERMIT_COUNT: u64 = 1536;
     let (emulator, short_timeout) = (start_emulator(), Duration::from_millis(100));
     let (nodes, _guard) = start_uncached_node(&emulator).await;
     let database = connect_client(&nodes).await.with_route(Route::Log);
