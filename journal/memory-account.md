@@ -49,6 +49,11 @@ The rule of one flush of half the size past 1.5 GiB of state stays. A job's requ
 
 The last run had no failed write and no violation. Its host withheld 4.5 cores, the workers were 141 ms late, and holds took 103 / 410, so it does not show what the account costs.
 
+To measure that, nodes ran the national preset at scale 0.15 with `--machine-memory-mib 1280`, which keeps the checkpointer at its limit, and alternately with room. They took 253 and 226 µs of CPU for a write, against 237 and 249.
+The largest had 1,144 and 1,123 MiB, against 1,406 and 1,405.
+
+With six random faults in 180 s at that scale, the largest node had 3,000 MiB, and the checker passed. The workers were 7 s late on that machine and 465,000 writes failed, which was not traced. R6 was not run at its size.
+
 ## Filters
 
 A resident filter is read without a lock, so it cannot be evicted, and 1 GiB of them does not fit beside a full state. On 4 GiB, 256 MiB are now resident. The others have a cache that no block enters, and that takes what the account has free.

@@ -8,7 +8,7 @@
 | A lost segment whose writer is unreachable, or whose copy only the primary has | A silent writer cannot be told from a dead one, and a marker is final | Let a later copy replace a marker; see [the attempts](../lost-values.md). Two expected failures |
 | A hidden pause, for a caller without a clock | [No node can tell](hidden-pause-serves-stale-reads.md) | None is possible |
 | Collapse and stalls under overload, known bugs 4.1 to 4.9 | Lateness creates work: repeated reads of the log, reconnects, resends and jobs | Not attempted. Only 4.8 has an expected failure |
-| A running node passes 4 GiB, the rest of 5.1 | The limits of state, caches and jobs are independent | One budget. [The start](start-after-backlog-exceeds-memory.md) is fixed. No expected failure |
+| Past 700 million keys, 4 GiB do not hold the filters, the rest of 4.7 | The leader probes every run itself | Probes at the owners of the tables. [A larger machine](filters-limited-to-one-gibibyte.md) is used. `known_issue_new_keys_need_reads_once_the_filters_exceed_the_memory` |
 | The only node that can read the tables does not lead without a link, the rest of 5.4 | The log advances, so nothing shows it a fault | It has an expected failure |
 | Needless failovers, a regression of the fix of 5.4: LIST fails on all nodes, and connections dialled to one follower are silent. 7 of 7 episodes had 2 to 4 failovers and gaps of up to 8.2 s; 0.5.0 had none | By reading, `get_follower_progress` reports `is_blocked` for any class of reads, although the log advances | Count only the classes that writes need. The fix stays, since without it nothing commits. No expected failure |
 | Late denials, a regression of the fix of 5.8: a client with one address and a paused learned node gets a denial after 2.4 s, where 0.5.0 took 0.3 | It waits for the handshake with each learned node | No expected failure |

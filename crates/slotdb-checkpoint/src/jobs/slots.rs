@@ -9,7 +9,7 @@ use std::task::{Poll, Waker};
 use futures::future::poll_fn;
 use parking_lot::Mutex;
 
-/// For each [`JobKind`]. A flush holds up to four times its size in memory, and a merge up to 160 MB.
+/// For each [`JobKind`]. A job that has a slot still waits for its memory on the node that runs it.
 pub(super) const SLOT_COUNTS: [usize; 2] = [2, 6];
 /// Bounds the memory for nodes that have left.
 const MAX_RECENT_NODES: usize = 256;
