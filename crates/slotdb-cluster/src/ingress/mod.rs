@@ -393,9 +393,7 @@ impl Ingress {
         self.forward_queue.segments.update_state(now, view.follower_count + 1, replica);
         self.direct_path.detection_delay = view.detection_delay;
         self.credits.set_leader_limit(view.grant.map(|grant| grant.limit), view.follower_count + 1);
-        // No hold waits for a segment's job, and its thread has a low priority.
-        let thread_delay = self.client_thread_delay.max(self.forward_queue.segments.get_build_delay(now) / 8);
-        self.credits.record_own_delays(now, thread_delay, view.link_delay, self.get_backlog_share() >= 1.0);
+        self.credits.record_own_delays(now, self.client_thread_delay, view.link_delay, self.get_backlog_share() >= 1.0);
         view.grant.into_iter().for_each(|grant| self.sweep.record_resend_token(now, grant.resend_token));
         let first_writer_day = replica.state.get_catalog().get_first_writer_day();
         if std::mem::replace(&mut self.first_writer_day, first_writer_day) != first_writer_day {

@@ -66,7 +66,6 @@ pub(super) struct StoredValues {
 struct Group {
     intent_ids: Vec<IntentId>,
     byte_count: usize,
-    queued_at: Instant,
     /// `None` while its job runs.
     segment: Option<BuiltSegment>,
     retry: Backoff,
@@ -158,11 +157,6 @@ impl SegmentWriter {
         is_stalled.then_some(WriteLimit::StateMemory(self.max_unflushed_bytes[index] as u64))
     }
 
-    /// How long the oldest job has waited or run. One of a full group takes a few milliseconds.
-    pub fn get_build_delay(&self, now: Instant) -> Duration {
-        self.groups.values().find(|group| group.segment.is_none()).map_or(Duration::ZERO, |group| now - group.queued_at)
-    }
-
     pub fn add_submission(&mut self, submission: EncodedSubmission, is_urgent: bool) {
         self.queues[usize::from(!is_urgent)].push(submission);
     }
@@ -203,7 +197,6 @@ impl SegmentWriter {
             let group = Group {
                 intent_ids: submissions.iter().map(EncodedSubmission::get_id).collect(),
                 byte_count: submissions.get_byte_count(),
-                queued_at: now,
                 segment: None,
                 retry: Backoff::default(),
                 attempt_count: 0,

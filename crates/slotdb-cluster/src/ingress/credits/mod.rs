@@ -28,6 +28,9 @@ const REPORT_INTERVAL: Duration = STANDBY_PING_INTERVAL.saturating_mul(2);
 /// What the node's own control takes for the latency of a PUT. Its queues are ahead of the store and show a change at once,
 /// and a measured latency would rise with the queue of a full link.
 const OWN_CONTROL_LATENCY: Duration = MAX_LINK_DELAY.saturating_mul(2);
+/// On a machine whose cores other work fills, threads are tens of milliseconds late at any rate of writes, and a lower
+/// limit would only refuse orders. With this divisor the limit falls from 100 ms. See `journal/admission.md`.
+const THREAD_DELAY_DIVISOR: u32 = 5;
 
 /// That of a large bulk write. A small urgent one has rank 0, and a higher rank is refused earlier.
 const MAX_RANK: usize = 2;
@@ -140,7 +143,7 @@ impl Credits {
         (self.leader_limit, self.node_count) = (leader_limit.unwrap_or(self.leader_limit), node_count);
     }
 
-    /// `thread_delay` is the wait for this node's threads. See [`LoadSample`] for the others.
+    /// `thread_delay` is the wait for this node's client threads. See [`LoadSample`] for the others.
     pub(super) fn record_own_delays(
         &mut self,
         now: Instant,
@@ -148,10 +151,10 @@ impl Credits {
         link_delay: Duration,
         is_memory_low: bool,
     ) {
-        // The node yields before the leader lowers the limit of all.
-        let link_delay = link_delay + MAX_LINK_DELAY / 2;
-        let sample =
-            LoadSample { queue_delay: thread_delay, link_delay, put_latency: OWN_CONTROL_LATENCY, is_memory_low };
+        // The node yields before the leader lowers the limit of all. Late threads lengthen a round trip at both ends.
+        let link_delay = link_delay.saturating_sub(thread_delay * 2) + MAX_LINK_DELAY / 2;
+        let queue_delay = thread_delay / THREAD_DELAY_DIVISOR;
+        let sample = LoadSample { queue_delay, link_delay, put_latency: OWN_CONTROL_LATENCY, is_memory_low };
         self.own_control.record_sample(now, sample);
     }
 

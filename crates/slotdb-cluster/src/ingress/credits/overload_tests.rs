@@ -30,6 +30,8 @@ struct Model {
     /// A client refuses a further order.
     max_backlog_count: usize,
     offered_count: usize,
+    /// Whatever the load is. A round trip to the leader includes it twice.
+    thread_delay: Duration,
     now: Instant,
 }
 
@@ -45,6 +47,7 @@ impl Model {
             committing: vec![Vec::new(); COMMIT_LATENCY_MS].into(),
             max_backlog_count,
             offered_count: 0,
+            thread_delay: Duration::ZERO,
             now: Instant(0),
         }
     }
@@ -70,7 +73,7 @@ impl Model {
             self.send_backlog(self.offered_count % CLIENT_COUNT);
         }
         let link_delay = Duration::from_millis((self.bottleneck.len() / CAPACITY) as u64);
-        self.credits.record_own_delays(self.now, Duration::ZERO, link_delay, false);
+        self.credits.record_own_delays(self.now, self.thread_delay, link_delay + self.thread_delay * 2, false);
         self.credits.poll_report(self.now);
         let mut effects = Effects::default();
         while let Some(intent_id) = self.credits.poll_released(&mut effects) {
@@ -136,4 +139,11 @@ fn overload_from_thousands_of_connections_keeps_the_bottleneck_busy_and_short_an
 #[should_panic(expected = "a backlog remains")]
 fn known_issue_backlog_of_half_the_default_timeout_ends_within_five_seconds() {
     check_overload_and_recovery(CAPACITY * 7 / 10 * 5000 / CLIENT_COUNT);
+}
+
+#[test]
+fn threads_that_are_late_at_any_load_hold_no_order_back() {
+    let mut model = Model { thread_delay: Duration::from_millis(60), ..Model::new(2) };
+    let rate = CAPACITY * 9 / 10;
+    assert_eq!(model.run_load(rate, 3000).0, rate * (3000 - COMMIT_LATENCY_MS));
 }
