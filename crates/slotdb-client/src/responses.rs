@@ -161,8 +161,10 @@ impl Client {
     fn handle_decided(&mut self, now: Instant, request_id: RequestId, verdict: &Verdict) {
         self.unfolded.record_fold(request_id, verdict);
         let Some(request) = self.remove_request(request_id) else { return };
-        if matches!(&request.body, Body::Write(write) if !write.is_urgent && !request.is_stored()) {
-            self.pending.send_queue.record_bulk_latency(now - request.start);
+        if let Body::Write(write) = &request.body
+            && !request.is_stored()
+        {
+            self.pending.send_queue.record_write_latency(write.is_urgent, now - request.start);
         }
         // If the wait for the index's build fails, the caller gets this id in an unknown outcome.
         if let Body::Write(write) = &request.body

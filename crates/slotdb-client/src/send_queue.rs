@@ -12,7 +12,7 @@ use slotdb_format::ids::RequestId;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{CreditLimits, RateLimits, WriteCharge};
 
-use super::liveness::{MAX_PING_TIMEOUT, get_max_ping_delay};
+use super::liveness::{MAX_PING_TIMEOUT, PING_DELAY, get_max_ping_delay};
 use super::rate_limiter::{GROUP_REQUEST_COUNT, RateLimiter};
 
 /// Each answer shortens the intervals that an earlier connection has set by this fraction.
@@ -91,8 +91,9 @@ pub(super) struct SendQueue {
     without_cost_in_flight_count: usize,
     bulk_in_flight_count: usize,
     stored_in_flight_count: usize,
-    /// The moving average of the time until a bulk write has its verdict.
+    /// The moving averages of the time until a write has its verdict.
     bulk_latency: Duration,
+    urgent_latency: Duration,
 }
 
 impl Default for SendQueue {
@@ -116,6 +117,7 @@ impl Default for SendQueue {
             bulk_in_flight_count: 0,
             stored_in_flight_count: 0,
             bulk_latency: Duration::ZERO,
+            urgent_latency: Duration::ZERO,
         }
     }
 }
@@ -242,7 +244,14 @@ impl SendQueue {
     /// How long a healthy node may well take to answer any request in flight. `None` if there is none.
     pub fn get_expected_latency(&self) -> Option<Duration> {
         let is_only_bulk = self.in_flight_count + self.stored_in_flight_count == self.bulk_in_flight_count;
-        let usual_latency = if is_only_bulk { self.bulk_latency } else { Duration::ZERO };
+        // A hold's ping is delayed only if most holds would send one, since that also delays its failover.
+        let has_only_slow_writes =
+            self.without_cost_in_flight_count + self.stored_in_flight_count == 0 && self.urgent_latency > PING_DELAY;
+        let usual_latency = match (is_only_bulk, has_only_slow_writes) {
+            (true, _) => self.bulk_latency,
+            (false, true) => self.urgent_latency,
+            (false, false) => Duration::ZERO,
+        };
         // Thousands of connections may wait for their turns, and their pings would add to the node's work.
         let has_write = self.in_flight_count + self.stored_in_flight_count > self.without_cost_in_flight_count;
         let turn_wait = self.rate_limits.read_interval.saturating_mul(GROUP_REQUEST_COUNT);
@@ -251,8 +260,9 @@ impl SendQueue {
     }
 
     /// One outlier does not delay a ping.
-    pub fn record_bulk_latency(&mut self, latency: Duration) {
-        self.bulk_latency = (self.bulk_latency * 7 + latency.min(get_max_ping_delay())) / 8;
+    pub fn record_write_latency(&mut self, is_urgent: bool, latency: Duration) {
+        let average = if is_urgent { &mut self.urgent_latency } else { &mut self.bulk_latency };
+        *average = (*average * 7 + latency.min(get_max_ping_delay())) / 8;
     }
 
     pub fn add_queued(&mut self, request_id: RequestId, class: RequestClass) {

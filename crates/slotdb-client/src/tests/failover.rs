@@ -296,3 +296,28 @@ fn bulk_write_of_the_usual_latency_causes_no_ping_but_a_read_beside_it_does() {
     let ping_counts: Vec<_> = (0..20).map(|_| count_pings(None)).collect();
     assert_eq!((ping_counts[0], ping_counts[19], count_pings(Some(Request::Status))), (1, 0, 1));
 }
+
+#[test]
+fn holds_cause_pings_only_while_they_are_slower_than_usual() {
+    let mut scenario = Scenario::new();
+    let mut count_pings = |latency_ms: u64| {
+        let kind = MutationKind::Create { value: vec![0].into(), ttl_ms: Some(5000) };
+        let mutations = vec![Mutation { table: "seats".into(), key: Key::from(1), kind }];
+        let operation = Operation::Transaction(Transaction { mutations, ..Default::default() });
+        assert!(operation.is_urgent());
+        let (started, mut ping_count) = (scenario.start_request(Request::Write { operation, route: Route::Log }), 0);
+        for _ in 0..latency_ms {
+            if scenario.take_messages().contains(&ClientRequest::Ping) {
+                ping_count += 1;
+                scenario.respond(ClientResponse::Pong);
+            }
+            scenario.advance_ms(1);
+        }
+        scenario.commit_intent(started, 1);
+        ping_count
+    };
+    assert_eq!([45; 30].map(&mut count_pings), [0; 30]);
+    assert_eq!([52, 90].map(&mut count_pings), [1, 1], "a usual latency of 45 ms delays no ping");
+    assert_eq!([90; 30].map(&mut count_pings)[20..], [0; 10]);
+    assert_eq!(count_pings(120), 1);
+}
