@@ -32,6 +32,16 @@ NATIONAL_FIELDS = "offered confirmation reads watch refused bucket cpu us memory
 NATIONAL_SCALES = (0.1, 0.2, 0.3, 0.4, 0.55, 1)
 FEW_WORKERS = "--workers 24 --request-timeout-ms 3000 --timer-resolution-ms 1"
 CAPACITY_FIELDS = "offered refused bucket cpu us memory harness"
+WRITES_ONLY = (
+    f"{NATIONAL} --scale 0.1 --workers 16 --connections 4000 --read-rate 0 --watch-count 0 --timer-resolution-ms 1"
+)
+# Bottleneck -> (its flags, the writes per second at which it is full).
+BOTTLENECKS: dict[str, tuple[str, int]] = {
+    "cores": ("--node-cores 1 --worker-cores 5", 28_000),
+    "links": ("--link-mbit 200", 17_000),
+    "store": ("--storage-profile gcs", 35_000),
+}
+OVERLOAD_FIELDS = "offered warmup confirmation cooldown refused leaders cpu memory"
 # Case name -> (flags of `bench onsale`, names of the extra fields to print).
 CASES: dict[str, tuple[str, str]] = {
     "brief": ("", "granted rejected cpu"),
@@ -71,6 +81,23 @@ CASES: dict[str, tuple[str, str]] = {
         " -- --cache-mib 512 --disk-cache-mib 1",
         "scraper bucket",
     ),
+    # 0.7 of the capacity with 2,000 holds/s, and further orders during the measurement.
+    **{
+        f"overload-{name}-{factor}x": (
+            f"{WRITES_ONLY} {flags} --rate {rate} --hold-share {2000 / rate}"
+            f" --extra-order-rate {capacity * factor - rate} --cooldown 20",
+            OVERLOAD_FIELDS,
+        )
+        for name, (flags, capacity) in BOTTLENECKS.items()
+        for factor in (2, 4)
+        for rate in [capacity * 7 // 10]
+    },
+    # With --duration 6, the fault ends 2 s after the measurement.
+    "throttled-leader": (
+        f"{WRITES_ONLY} {BOTTLENECKS['cores'][0]} --rate 17000 --hold-share 0.25 --fault throttle-leader --cooldown 12",
+        OVERLOAD_FIELDS,
+    ),
+    "national-throttled-leader": (f"{NATIONAL} --fault throttle-leader --cooldown 15", OVERLOAD_FIELDS),
     "scrapers": (f"{NATIONAL} --scale 0.1 --stored-rows 10000000 --scraper-rate 11000", f"{NATIONAL_FIELDS} scraper"),
     **{
         f"national-{fault}": (f"{NATIONAL} --fault {fault}", f"{FAILOVER} refused")
@@ -231,6 +258,8 @@ FIELDS: dict[str, list[str]] = {
         "recovery_and_check_s",
     ],
     "memory": ["node_max_rss_mib"],
+    "warmup": ["warmup_hold_p50_ms", "warmup_hold_p99_ms"],
+    "cooldown": ["hold_recovery_ms", "order_recovery_ms"],
     "failed": ["unknown_count", "failed_write_p50_ms", "failed_write_p99_ms"],
 }
 
