@@ -60,6 +60,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Background work: expiry, idempotency keys and index builds](background-work.md)
 - [Costly neighbours beside peak load](costly-neighbours.md)
 - [Credits](credits.md)
+- [Admission of writes from thousands of connections](admission.md)
 - [Holds first](holds-first.md)
 - [Dropping tables: range tombstones and table ids](dropping-tables.md)
 - [Exact numbers in indexes and comparisons](exact-numbers.md)
