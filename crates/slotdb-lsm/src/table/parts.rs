@@ -126,7 +126,8 @@ fn create_cache(capacity_bytes: u64, max_shard_count: u64, typical_entry_bytes: 
 }
 
 pub fn resize_cache(cache: &EvictingCache, capacity_bytes: u64) {
-    let capacity_bytes = (capacity_bytes / CAPACITY_STEP_BYTES).max(1) * CAPACITY_STEP_BYTES;
+    let capacity_bytes =
+        (capacity_bytes / CAPACITY_STEP_BYTES * CAPACITY_STEP_BYTES).max(capacity_bytes.min(CAPACITY_STEP_BYTES));
     if capacity_bytes != cache.capacity() {
         cache.set_capacity(capacity_bytes);
     }

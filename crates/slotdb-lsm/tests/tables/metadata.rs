@@ -95,7 +95,7 @@ fn blocks_evict_no_filter_and_a_lower_capacity_evicts_both() {
     assert!(count_reads(0) > 100);
     assert_eq!(count_reads(1), 0, "each filter is still in memory");
     cache.set_capacities(CacheSizes::default());
-    assert_eq!(cache.get_used_sizes(), CacheSizes::default());
+    assert_eq!([cache.get_used_sizes(), cache.get_capacities()], [CacheSizes::default(); 2]);
     assert!(count_reads(1) > 0);
 }
 
