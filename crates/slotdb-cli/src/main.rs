@@ -2,7 +2,6 @@
 //!
 //! Results go to standard output; logs and errors go to standard error.
 
-mod allocator;
 mod bill;
 mod bucket_args;
 mod cluster_args;
@@ -21,7 +20,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 #[global_allocator]
-static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// How long the allocator keeps freed memory, unless `MIMALLOC_PURGE_DELAY` is set. With its default of
 /// 1 s, a busy node returns each released layer to the system and then faults the pages in again.
 /// See `journal/sequencer-throughput.md`.
