@@ -46,6 +46,7 @@ OVERLOAD_FIELDS = "offered warmup confirmation cooldown refused leaders cpu memo
 CASES: dict[str, tuple[str, str]] = {
     "brief": ("", "granted rejected cpu"),
     **{f"national-{scale}": (f"{NATIONAL} --scale {scale}", NATIONAL_FIELDS) for scale in NATIONAL_SCALES},
+    "national-burst": (NATIONAL, NATIONAL_FIELDS),
     # Holds and confirmations without orders, and beside orders of one size at a rate in MB/s.
     "holds-alone": (f"{NATIONAL} --scale 0.1 --rate 3000 --hold-share 1", NATIONAL_FIELDS),
     **{
@@ -190,6 +191,7 @@ CASES: dict[str, tuple[str, str]] = {
     "queue": ("--neighbour queue --neighbour-rows 10000000 --rate 0 --workers 1", "head"),
 }
 MIN_DURATIONS_S: dict[str, int] = {
+    "national-burst": 60,
     "degraded": 20,
     "single": 12,
     "backfill": 15,

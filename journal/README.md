@@ -145,6 +145,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Watches and views](watches.md)
 - [Watches that are behind the node's memory](late-watches.md)
 - [The page cache](page-cache.md)
+- [CPU time at the national on-sale's peak](cpu-at-peak.md)
 - [Connection threads, and scrapers](connection-threads.md)
 - [Rate limits](rate-limits.md)
 - [The limit on separate machines](network-roofline.md)

@@ -63,17 +63,42 @@ One binary with a switch for each, one run each, on one machine.
 | ... each worker pinned to four cores | 163 / 526 | 30 | Within the noise |
 | ... huge pages for the nodes | 98 / 385 | 32 | A gain, but [it stalls on untouched memory](compiler-settings.md), so it stays off |
 
-- **Pings were a feedback loop.** A connection pinged after 50 ms of silence, so once holds took longer, most of them cost two further packets and a wake-up. The delay now follows the median of the last three
-  holds, as it followed a mean for bulk writes. A median ignores the one slow hold of a failover. It costs up to 150 ms more to leave a paused node, but only while holds usually take over 40 ms.
-- **The allocator.** `mi_wmalloc_small` was the largest symbol outside the kernel, with 0.9 cores: mimalloc goes through all free blocks of a page before it reuses one, so each allocation missed the cache.
-  A stack of up to 32 freed blocks for each size and thread returns a warm one. The workers are the same executable, so **a part of this gain is the benchmark's**; other programs that use the client do not get it.
-  jemalloc has such a cache, but was not tried, since the documented memory depends on how the allocator returns pages. The first version linked the blocks, which touches each at its release; it was not timed against the stack.
+- **Pings were a feedback loop.** A connection pinged after 50 ms of silence, so once holds took longer, many of them cost two further packets and a wake-up. While the holds' moving average exceeds 50 ms, the delay now follows it,
+  as it does for bulk writes. A client then needs up to 150 ms more to leave a paused node. The row above has no pings at all, so it bounds the gain; the final rule, and failovers with it, were not timed.
+  A first version took the median of three writes, from 40 ms on. It would have delayed failovers at the latency of `brief`, and under it one seed of `first_write_to_a_direct_table_takes_one_put` took 89 ms instead of at most 88, which was not traced.
 - **Seat maps.** Updating a [cached page](page-cache.md) took three dependent misses and one move of half the page for each changed row. The rows are now prefetched in three passes and merged in one.
-  With the allocator's cache, the user time of the `client` threads at scale 0.2 fell from 1.57 to 1.21 cores, and that of the workers stayed at 1.4 (one run each, on a busy machine).
+  Together with the cache of freed blocks, the user time of the `client` threads at scale 0.2 fell from 1.57 to 1.21 cores, while that of the workers stayed at 1.4 (one run each, on a busy machine).
 - **Three small changes, not timed singly.** The watches' read of the progress, 6% of the requests, shares a packet with another request. The index of watched ranges compares inline prefixes. A client encodes
   into its thread's shared buffer.
 
+The code of the benchmark's workers and of the emulator is unchanged.
+
+### The allocator
+
+`mi_wmalloc_small` was the largest symbol outside the kernel, with 0.9 cores: mimalloc goes through all free blocks of a page before it reuses one, so each allocation misses the cache. Commit `0911378a` put a stack of
+freed blocks for each size and thread before it. Then three runs at scale 0.2, on a busy machine, gave each process one of three allocators. Figures are thousandths of a core.
+
+| | mimalloc | With the stack | jemalloc 5.3, preloaded |
+|---|---|---|---|
+| A worker, mean of 25 to 29 | 20.6, 23.1, 18.0 | 20.5, 22.8, 17.3 | 20.4, 23.3, 17.7 |
+| A follower's `client` threads | 642, 635, 556 | 634, 602, 563 | No follower drew it |
+| The leader's `client` threads; its MiB | 530, 488; 605, 623 | | 450; 618, in the third run |
+
+That is 2%, for 140 lines with `unsafe`, so it was removed. The misses probably move to the first use of the block. The gain at scale 1 above was one run, and later runs on a machine have warmer memory. Compilers emptied the caches
+here, so an idle machine may show more.
+
 ## Wrong guesses
 
-- The `read` threads took three times their share of scale 0.2, because the inline budget counts time in which a thread was preempted. Ignoring the budget did save 1.5 cores, but the `client` threads then had no idle time, and verdicts waited behind seat maps.
-- A run with more `client` threads, and with the release profile, showed nothing: the host withheld 5 to 9 of the cores, and every variant collapsed to 62,000-99,000 writes/s with failed reads.
+- The `read` threads took three times their share of scale 0.2, because the inline budget counts time in which a thread was preempted. Ignoring the budget saved 1.5 cores, but the `client` threads then had no idle time, and verdicts waited behind seat maps.
+- A series with the release profile showed nothing: the host withheld 5 to 9 of the cores, and the variants answered 62,000-100,000 writes/s, all with failed reads.
+- A series at `7723535f` met two new rules, an inline budget in CPU time and a credit limit that fell with the delay of the `client` threads. It answered 42,000 and 43,000 writes/s; with 6 `client` threads 57,000 and 64,000; with 8, 73,000;
+  and with an inline share of a fifth 53,000 and 69,000. Both rules were changed afterwards, so it does not say how many threads are best.
+
+## What stands in the way
+
+**The target is not reached.** The best run had 70 / 132, with two switches that are not in the product. These changes have no valid run at scale 1, nor one of 60 s.
+
+- The workers take 12 cores, 5 of them in the kernel, and no function of theirs takes over 3%. Without pings they still wait 30 to 40 ms at p99, and a hold passes them twice, while the target leaves 41 ms for all waits.
+- The `client` threads are nearly always runnable. Six or eight instead of four are the next thing to time.
+- By earlier entries, huge pages for the nodes' heap and for the code gain 5 to 8% each, but they depend on the machine.
+- On memory that the host has yet to supply, page faults alone take the machine past its capacity.
