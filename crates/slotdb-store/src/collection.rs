@@ -14,7 +14,7 @@ use slotdb_checkpoint::{
 };
 use slotdb_format::log::ZonalBucketId;
 use slotdb_format::store::{PutCondition, StoredObject};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -61,6 +61,19 @@ impl Schedule {
         }
     }
 
+    /// Returns at the first checkpoint after `duty_lost`, whose writer collects the same garbage at a rate of its own.
+    /// This node's publications up to then are not collected.
+    async fn wait_for_successor(&mut self, duty_lost: &Notify) {
+        duty_lost.notified().await;
+        let Publications { own, newest } = &mut self.publications;
+        let is_successor = |record: &Arc<CheckpointRecord>| {
+            Some(record.number) > own.borrow().as_ref().map(|publication| publication.record.number)
+        };
+        drop(newest.wait_for(is_successor).await);
+        // If the duty has returned and that checkpoint is this node's own, its publication still follows.
+        own.mark_unchanged();
+    }
+
     /// Repeats the collection, since an idle database publishes its next checkpoint only after minutes. The writer of
     /// a later checkpoint collects for that one, and may have deleted what this collection reads.
     fn record_failure(&mut self, error: &StorageError) {
@@ -78,6 +91,7 @@ pub(crate) async fn run_collector(
     prefix: OwnedPrefix,
     publications: Publications,
     collected: watch::Sender<CollectionProgress>,
+    duty_lost: Arc<Notify>,
 ) {
     let (mut schedule, mut collector) = (Schedule::new(publications), Collector::default());
     let client = &prefix.client;
@@ -94,7 +108,10 @@ pub(crate) async fn run_collector(
             }
             Ok(collected.send_replace(progress))
         };
-        let result = collect.await;
+        let result = tokio::select! {
+            result = collect => result,
+            () = schedule.wait_for_successor(&duty_lost) => continue,
+        };
         if let Err(error) = result {
             schedule.record_failure(&error);
         }
@@ -184,6 +201,20 @@ mod tests {
     use slotdb_format::ids::CheckpointNumber;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_collection_ends_once_the_duty_is_lost_and_another_node_has_published() {
+        let create_record = |number| CheckpointRecord { number: CheckpointNumber(number), ..Default::default() };
+        let client = ObjectClient::new(Arc::new(object_store::memory::InMemory::new()));
+        let publication = publish_record(&client, create_record(1), PutCondition::CreateOnly).await.unwrap();
+        for (is_duty_lost, newest_number, expected) in [(false, 2, false), (true, 1, false), (true, 2, true)] {
+            let (_own_sender, own) = watch::channel(publication.clone());
+            let (_newest_sender, newest) = watch::channel(Arc::new(create_record(newest_number)));
+            let (mut schedule, duty_lost) = (Schedule::new(Publications { own, newest }), Notify::new());
+            is_duty_lost.then(|| duty_lost.notify_one());
+            assert_eq!(futures::FutureExt::now_or_never(schedule.wait_for_successor(&duty_lost)).is_some(), expected);
+        }
+    }
 
     #[tokio::test]
     async fn a_failed_collection_is_repeated_until_another_node_has_published() {

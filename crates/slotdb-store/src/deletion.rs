@@ -24,9 +24,8 @@ pub(crate) const DELETION_DURATION: Duration = Duration::from_secs(20);
 const PATHS_PER_REQUEST: usize = 25;
 /// Requests per second of a short deletion: a quarter of the lowest limit of a provider.
 const SHORT_DELETION_RATE: f64 = 10.0;
-/// Deletes yield down to just over half of that limit. Each slot and segment is deleted too, so with less the garbage
-/// would grow.
-const THROTTLED_RATE: f64 = 22.0;
+/// Deletes yield down to half of that limit. Each slot and segment is deleted too, so with less the garbage would grow.
+const THROTTLED_RATE: f64 = 20.0;
 /// One refusal halves the rate at which a busy log is deleted, and it then doubles in 5 s.
 const RATE_STEPS: RateSteps = RateSteps { increase: 0.14, decrease: 20.0 };
 const MAX_CONCURRENT_REQUESTS: usize = 64;

@@ -76,7 +76,7 @@ struct Shared {
     /// Has the same layers, for a checkpoint that is being written.
     mailbox: Arc<LayerMailbox>,
     write_requested: Notify,
-    stop_requested: Notify,
+    stop_requested: Arc<Notify>,
     collected: watch::Sender<CollectionProgress>,
     /// See [`erase_purged_copies`].
     erasure_generation: Mutex<Option<u64>>,
@@ -120,7 +120,7 @@ impl CheckpointService {
             pinned_position: Mutex::default(),
             mailbox: Arc::default(),
             write_requested: Notify::new(),
-            stop_requested: Notify::new(),
+            stop_requested: Arc::default(),
             collected: watch::Sender::default(),
             erasure_generation: Mutex::default(),
             disk_erasure: DiskErasure::default(),
@@ -135,7 +135,12 @@ impl CheckpointService {
         tasks.spawn(follow_checkpoints(shared.clone(), reader, on_checkpoint));
         tasks.spawn(run_writer(shared.clone(), publication_sender));
         tasks.spawn(run_zonal_collectors(shared.client.clone(), publications.clone()));
-        tasks.spawn(run_collector(shared.prefix.clone(), publications, shared.collected.clone()));
+        tasks.spawn(run_collector(
+            shared.prefix.clone(),
+            publications,
+            shared.collected.clone(),
+            shared.stop_requested.clone(),
+        ));
         Ok((Self { shared, _tasks: Arc::new(tasks) }, checkpoint))
     }
 

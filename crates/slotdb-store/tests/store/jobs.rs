@@ -30,11 +30,12 @@ enum Behaviour {
     Hang,
 }
 
-/// Two other nodes that share a worker. Its clock advances only by the timers of a hanging request, so no test depends on real time.
+/// Other nodes that share a worker. Its clock advances only by the timers of a hanging request, so no test depends on real time.
 struct TestNetwork {
     worker: JobWorker,
     behaviour: Behaviour,
     requests: Mutex<Vec<Bytes>>,
+    addresses: Mutex<Vec<String>>,
     clock: Arc<Mutex<Instant>>,
 }
 
@@ -47,8 +48,7 @@ struct TestCluster {
 
 impl JobNetwork for TestNetwork {
     fn list_workers(&self) -> Vec<String> {
-        // The first is the standby, which gets a job only beside others.
-        ["standby", "worker"].map(str::to_owned).into()
+        self.addresses.lock().clone()
     }
 
     fn send_job(&self, _address: &str, request: Bytes) -> BoxFuture<'static, Result<Bytes, String>> {
@@ -105,7 +105,10 @@ impl TestCluster {
         let mut database = TestDatabase::create().await;
         let (own_counters, worker_counters) = (Arc::default(), Arc::default());
         let worker = create_worker(&database.client, &worker_counters);
-        let network = Arc::new(TestNetwork { worker, behaviour, requests: Mutex::default(), clock: Arc::default() });
+        // The first is the standby, which gets a job only beside others.
+        let addresses = Mutex::new(["standby", "worker"].map(str::to_owned).into());
+        let network =
+            Arc::new(TestNetwork { worker, behaviour, requests: Mutex::default(), addresses, clock: Arc::default() });
         database.checkpointer =
             Checkpointer::new(create_worker(&database.client, &own_counters), Some(network.clone()), RETENTION);
         database.checkpointer.set_job_config(JobConfig { flush_bytes: 1, max_sent_percent, ..JobConfig::default() });
@@ -211,7 +214,8 @@ async fn the_wait_for_the_first_flush_ends_when_another_node_publishes() {
 
 #[tokio::test]
 async fn one_job_at_a_time_is_repeated_while_all_are_late() {
-    let TestCluster { mut database, own_counters, .. } = create_stalled_cluster(3, None, true).await;
+    let TestCluster { mut database, own_counters, network, .. } = create_stalled_cluster(8, None, true).await;
+    network.addresses.lock().extend((0..8).map(|index| format!("worker-{index}")));
     let client = database.client.clone();
     let mut publish = std::pin::pin!(database.publish_through(&client));
     while get_count(&own_counters.repeated_count) == 0 {
