@@ -84,6 +84,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Publishing checkpoints and collecting garbage without clocks](checkpoint-collection.md)
 - [Writing checkpoints and compacting tables](compaction.md)
 - [Flush and merge jobs](jobs.md)
+- [Checkpoints between failures, and the log's share of the store](checkpoint-progress.md)
 - [One account for a node's memory](memory-account.md)
 - [One cache across the nodes, and bounded metadata](shared-cache.md)
 - [Sustaining the national on-sale: paced jobs, writers as owners, and two billion keys](sustained-load.md)
