@@ -69,6 +69,21 @@ fn nodes_that_restart_together_replay_the_log_once() {
     });
 }
 
+/// A starting node knows no address but that of the lease's holder.
+#[test]
+#[should_panic(expected = "each node has replayed the log")]
+fn known_issue_nodes_that_restart_without_the_former_leader_each_replay_the_log() {
+    let (mut simulation, leader_index) = start_with_long_log(0, 6);
+    for node_index in 0..6 {
+        let downtime = if node_index == leader_index { 600 * SECOND } else { SECOND };
+        let kill = NodeFault::Kill { downtime, closes_sockets: true };
+        simulation.inject_fault(Fault::Node(Target::Node(node_index), kill));
+    }
+    simulation.run_for(SECOND - Duration::from_millis(1)).unwrap();
+    let (read_count, _) = count_recovery_requests(&mut simulation, (0..6).filter(|index| *index != leader_index));
+    assert!(read_count < 2000, "each node has replayed the log: {read_count} GETs of about 850 slots");
+}
+
 #[test]
 fn restarted_nodes_do_not_wait_for_a_former_leader_that_cannot_read_the_log() {
     let measure_recovery = |seed| {
