@@ -113,6 +113,14 @@ CASES: dict[str, tuple[str, str]] = {
     },
     # Run it with --duration 600 --fault-count 20.
     "national-random-faults": (f"{NATIONAL} --scale 0.55 --fault random", f"{FAILOVER} refused memory"),
+    **{
+        f"peak-{fault}": (f"{NATIONAL} --scale 0.4 --fault {fault} --fault-count 7", f"{FAILOVER} refused")
+        for fault in ("kill-leader", "kill-follower", "pause-leader")
+    },
+    **{
+        f"peak-kill-all-{count}": (f"{NATIONAL} --scale 0.4 --fault kill-all --nodes {count}", f"{FAILOVER} refused")
+        for count in (3, 12)
+    },
     "tail": ("--storage-profile tail", ""),
     "s3": ("--storage-profile s3", ""),
     "degraded": ("--storage-profile degraded", "leaders"),
@@ -197,6 +205,8 @@ MIN_DURATIONS_S: dict[str, int] = {
     "backfill": 15,
     "expiry": 15,
     "reclamation": 120,
+    **dict.fromkeys(("peak-kill-leader", "peak-kill-follower", "peak-pause-leader"), 35),
+    **dict.fromkeys(("peak-kill-all-3", "peak-kill-all-12"), 30),
     **dict.fromkeys(("pause-leader", "cut-off-leader", "leader-loses-storage", "kill-all"), 11),
 }
 # Slot policy name -> flags of `slotdb serve`. Select one with CASE:POLICY.

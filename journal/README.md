@@ -35,6 +35,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Failovers and changes of members under the national load](failover-at-peak.md)
 - [A takeover in one round of PUTs](parallel-takeover.md)
 - [The bytes of a takeover](takeover-bytes.md)
+- [Catching up without creating work](catching-up.md)
 - [Leaders that are slow, not dead](slow-leaders.md)
 - [Where the slowest hold of a failover spends its time](failover-timeline.md)
 - [Client failover and read-your-writes](client-failover.md)

@@ -10,7 +10,7 @@
 | Collapse and stalls under overload, known bugs 4.1 to 4.9 | Lateness creates work: repeated reads of the log, reconnects, resends and jobs | Not attempted. Only 4.8 has an expected failure |
 | Past 700 million keys, 4 GiB do not hold the filters, the rest of 4.7 | The leader probes every run itself | Probes at the owners of the tables. [A larger machine](filters-limited-to-one-gibibyte.md) is used. `known_issue_new_keys_need_reads_once_the_filters_exceed_the_memory` |
 | The only node that can read the tables does not lead without a link, the rest of 5.4 | The log advances, so nothing shows it a fault | It has an expected failure |
-| Needless failovers, a regression of the fix of 5.4: LIST fails on all nodes, and connections dialled to one follower are silent. 7 of 7 episodes had 2 to 4 failovers and gaps of up to 8.2 s; 0.5.0 had none | By reading, `get_follower_progress` reports `is_blocked` for any class of reads, although the log advances | Count only the classes that writes need. The fix stays, since without it nothing commits. No expected failure |
+| A failover at peak misses its target (4.8), and a restart of twelve nodes at peak has no result | A node that has just restarted sends its pre-vote late | See [catching up](../catching-up.md) |
 | Late denials, a regression of the fix of 5.8: a client with one address and a paused learned node gets a denial after 2.4 s, where 0.5.0 took 0.3 | It waits for the handshake with each learned node | No expected failure |
 | `purge` ran for over 150 s beside a follower's stalled cache disk, as in 0.5.0 | By reading, the command's wait for that node has no end | No expected failure |
 | A flipped bit in a segment, `seal` and `restore` lose values that a sealed node has, with status 0 | The writer's repair compares only sizes | Compare checksums. No expected failure |
