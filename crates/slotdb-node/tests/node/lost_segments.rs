@@ -14,7 +14,7 @@ use crate::segments::{
     NO_CHECKPOINT_AGE, assert_round, create_value, list_segments, open_client, start_database, start_segment_node,
     write_round,
 };
-use crate::{TABLE, TIMEOUT, connect_client, start_emulator, wait_for_leader, wait_until};
+use crate::{NodeRole, TABLE, TIMEOUT, connect_client, start_emulator, wait_for_leader, wait_until};
 
 const SHORT_LAYER_AGE: Duration = Duration::from_millis(100);
 
@@ -71,8 +71,18 @@ async fn checkpoint_takes_the_values_from_the_memory_of_their_writer() {
         let emulator = start_emulator();
         let (writer, database, _) = start_database(&emulator, NO_CHECKPOINT_AGE).await;
         damage_segments(&emulator, damage).await;
-        let nodes = [writer, start_segment_node(&emulator, "db", SHORT_LAYER_AGE).await];
-        wait_for_checkpoint(&nodes[1], database.get_last_position()).await;
+        let mut nodes = [writer, start_segment_node(&emulator, "db", SHORT_LAYER_AGE).await];
+        wait_until("the second node has written a checkpoint", async || {
+            let status = nodes[1].get_status().await.unwrap();
+            // After a failover on a busy machine the writer has checkpoint duty, and its layer is not due for an hour.
+            if status.role == NodeRole::Leader {
+                nodes[1].shutdown().await.unwrap();
+                wait_for_leader(&nodes[..1]).await;
+                nodes[1] = start_segment_node(&emulator, "db", SHORT_LAYER_AGE).await;
+            }
+            status.checkpoint_position >= database.get_last_position()
+        })
+        .await;
         for node in nodes {
             node.shutdown().await.unwrap();
         }
