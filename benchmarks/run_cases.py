@@ -99,6 +99,14 @@ CASES: dict[str, tuple[str, str]] = {
         OVERLOAD_FIELDS,
     ),
     "national-throttled-leader": (f"{NATIONAL} --fault throttle-leader --cooldown 15", OVERLOAD_FIELDS),
+    **{
+        name: (
+            f"{NATIONAL} --scale 0.1 --workers 32 --node-cores 2 --worker-cores 26 --request-timeout-ms 4000"
+            f" --stored-rows 5000 --scraper-rate {scraper_rate}",
+            f"{NATIONAL_FIELDS} scraper",
+        )
+        for name, scraper_rate in (("scrapers-beyond-cpu", 600_000), ("scrapers-beyond-cpu-control", 0))
+    },
     "scrapers": (f"{NATIONAL} --scale 0.1 --stored-rows 10000000 --scraper-rate 11000", f"{NATIONAL_FIELDS} scraper"),
     **{
         f"national-{fault}": (f"{NATIONAL} --fault {fault}", f"{FAILOVER} refused")

@@ -1,5 +1,7 @@
 # Rate limits
 
+[Read turns](read-turns.md) have replaced this control.
+
 Times are in ms, and a pair is p50 / p99. Unless stated, a figure is one run of 6 s on a busy machine, with three nodes on two cores each, the load on other cores, and
 `--preset national --workers 32 --request-timeout-ms 4000`. No run had a violation. *Before* is `1097a9c7`; later builds also have other changes to the nodes.
 

@@ -103,7 +103,7 @@ pub fn run_worker_process() -> anyhow::Result<()> {
     if config.load.idle_scheduling && config.role == Role::Buyer {
         process_setup::set_idle_scheduling().context("cannot apply --idle-scheduling")?;
     }
-    if let Some(core_count) = config.load.worker_cores.filter(|_| config.role == Role::Buyer) {
+    if let Some(core_count) = config.load.worker_cores.filter(|_| matches!(config.role, Role::Buyer | Role::Scraper)) {
         process_setup::restrict_to_last_cores(core_count.into()).context("cannot apply --worker-cores")?;
     }
     let runtime = process_setup::create_runtime(Duration::from_millis(config.load.wake_interval_ms.into()))?;
