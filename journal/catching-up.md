@@ -49,7 +49,8 @@ Six nodes that start together commit after 3.0 s and 12,457 GETs, and one alone 
 | Throttled requests | 17,624, 14,653 | 3,826, 2,623 | |
 | 12 nodes, one run | No verdict for 14 s; 39,309 refused, 213,237 unknown | **No result:** it had not ended after about 80 s, and the cause is unknown | 4 s |
 
-At scale 0.08 on 9 busy cores, 12 nodes replayed once, and had a leader 2 s after their start; 487 writes were refused there.
+On 9 busy cores, 12 nodes had a leader about 2 s after their start in each of three runs. At scale 0.15 the usual latency returned after 5.6 and 6.1 s, and 145 and 74 writes were refused.
+In one of those two, the benchmark's recovery and check after the load took 75 s instead of 16. That was not traced, and may be what the run above was waiting for.
 One replay takes 1.4 s, at the bucket's limit of GETs, because it reads every slot although each batch is in about ten. Skipping slots would change the rule for the resume slot, and needs a model check.
 
 | The leader is killed every 5 s: 15 faults, in ms, as median / worst | Before | After | Limit |
