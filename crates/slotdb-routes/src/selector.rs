@@ -101,7 +101,12 @@ impl RouteSelector {
                 }
                 if class.method == Method::Get && &*class.directory == "tables" {
                     // Reads that are as slow as the latest answered one must not be refused.
-                    let (silence, latency) = (state.silence.get_duration(now), state.latest_latency);
+                    let latency = state.latest_latency;
+                    // Nor does any time count after attempts that were only cancelled, as when a peer's cache was faster.
+                    let silence = match state.silence.has_failure() {
+                        true => state.silence.get_duration(now),
+                        false => state.silence.get_observed_duration(now),
+                    };
                     access.table_silence = access.table_silence.max(silence.saturating_sub(latency * 2));
                 }
             } else if class.is_regional() && class.method == Method::Put && state.silence.has_failure() {

@@ -63,6 +63,22 @@ fn class_that_is_no_longer_sent_stops_counting_as_silent() {
     assert_eq!(selector.get_access(later + LATENCY).read_silence, later + LATENCY - Instant(0));
 }
 
+/// The node would otherwise refuse reads of tables, and send its clients away as soon as it lost its leader.
+#[test]
+fn reads_of_tables_that_were_cancelled_early_are_no_silence() {
+    let silences = [None, Some((Outcome::Failed, Instant(0)))].map(|response| {
+        let mut selector = create_selector();
+        for path in ["tables/1", "tables/2"] {
+            let operation = ProxyOperation::Get { path: path.to_owned(), range: None };
+            let request = RequestInfo::new(&ProxyRequest { bucket_id: BucketId::Regional, is_bulk: false, operation });
+            let attempt = selector.start_attempt(Instant(0), &request);
+            selector.finish_attempt(Instant(0), (&request, &attempt), response);
+        }
+        selector.get_access(Instant(3_000_000)).table_silence.as_secs()
+    });
+    assert!(silences[0] == 0 && silences[1] >= 2, "table_silence is {silences:?} s");
+}
+
 #[test]
 fn reads_that_span_a_pause_of_the_node_do_not_prevent_repeats() {
     let (mut selector, resumed_at) = (create_selector(), Instant(60_000_000));
