@@ -55,7 +55,7 @@ fills the queue during a quarter of them. The rate expires instead. Its cost is 
 | `a85dfd4a`, by its tester | 76 | | Failed 2 of 3 |
 | Segments yield; one limiter for deletes, down to 550 keys/s | 257 | 708 | Passed |
 | Refused segments lower that limiter too | 325; 229 | 649; 846 | Passed; failed with one leader change, whose cause was not logged |
-| Down to 500 keys/s; a former collector stops at its successor's checkpoint | Not yet run | | |
+| Down to 500 keys/s; a former collector stops at its successor's checkpoint | 354; 360 | 626; 618 | Passed twice |
 
 Three more runs of the third build passed, but shared their cores and so made under 340 slots a second. Deletes see few of the refusals that they cause, so they climb above their minimum between two.
 A pause of that climb after each refusal was not built: by calculation, garbage would then grow on the profile `degraded`.
