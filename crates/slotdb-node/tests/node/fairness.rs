@@ -96,9 +96,18 @@ async fn follower_forwards_large_and_small_submissions_of_one_connection_whole()
     let requests: Vec<ClientRequest> = (0..).zip(&value_sizes).map(|(key, size)| create_insert(key, *size)).collect();
     requests.iter().for_each(|request| connection.writer.queue_message(request).unwrap());
     connection.writer.flush().await.unwrap();
-    for _ in &requests {
-        let response = read_response(&mut connection).await.unwrap();
-        assert!(is_committed(&response), "{response:?}");
+    let mut committed_count = 0;
+    while committed_count < requests.len() {
+        match read_response(&mut connection).await.unwrap() {
+            // This connection ignores credit, and the node lowers its limit on a busy machine.
+            ClientResponse::SubmitFailed { intent_id, error: RequestError::Refused(Refusal::Overloaded) } => {
+                connection.writer.send_message(&requests[intent_id.sequence.0 as usize]).await.unwrap();
+            }
+            response => {
+                assert!(is_committed(&response), "{response:?}");
+                committed_count += 1;
+            }
+        }
     }
     let rows = database.scan(slotdb::Scan::new(TABLE, slotdb::KeyRange::all())).await.unwrap().rows;
     let expected = value_sizes.iter().map(|size_bytes| vec![7; *size_bytes]);
