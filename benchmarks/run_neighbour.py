@@ -82,7 +82,8 @@ def run_case(arguments: argparse.Namespace, directory: Path, processes: ExitStac
     neighbour = start_process("neighbour", command)
     read_line("neighbour", neighbour, "ready")
     start_s = int(time.time()) + 1 + (0 if arguments.alone else WORKER_START_S)
-    offsets_s = {"load_start": 0, "measure_start": WARMUP_S, "end": WARMUP_S + arguments.duration}
+    end_s = WARMUP_S + arguments.duration
+    offsets_s = {"load_start": 0, "measure_start": WARMUP_S, "measure_end": end_s, "end": end_s}
     schedule = {name: (start_s + offset_s) * 1_000_000 for name, offset_s in offsets_s.items()}
     print(json.dumps(schedule), file=neighbour.stdin, flush=True)
     histories, bench = str(directory / "histories"), [arguments.binary, "bench"]

@@ -117,12 +117,11 @@ impl CreditLimits {
 pub struct RateLimits {
     /// The mean time between two reads that are not part of a watch.
     pub read_interval: Duration,
-    /// The time that each flow of bulk writes takes for each [`Self::BULK_UNIT_COST`].
+    /// Only nodes of 0.5.0 set it, and only their clients use it. Credit bounds bulk writes.
     pub bulk_interval: Duration,
 }
 
 impl RateLimits {
-    pub const BULK_UNIT_COST: u32 = 1 << 10;
     /// No request delays the next by more, so a client soon learns of a higher rate.
     pub const MAX_INTERVAL: Duration = Duration::from_secs(2);
 }

@@ -151,6 +151,9 @@ impl Contents {
                 Event::Fault(record) => contents.faults.push(record),
                 Event::NodeAddress(address) => contents.clients[0].node_address = Some(address),
                 Event::OrderIndexCount(count) => contents.clients[0].order_index_count = count,
+                Event::MeasurementEnd(time) => {
+                    contents.clients[0].schedule.iter_mut().for_each(|schedule| schedule.measure_end = time)
+                }
                 Event::End => return Ok(contents),
                 Event::Start(_) => bail!("it has two start events"),
             }

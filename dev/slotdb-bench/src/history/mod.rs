@@ -45,6 +45,7 @@ pub enum Event {
     End,
     Watch(WatchRecord),
     OrderIndexCount(u8),
+    MeasurementEnd(UnixMicros),
 }
 
 impl Event {
@@ -67,6 +68,7 @@ pub struct ClientInfo {
     #[serde(skip)]
     pub order_index_count: u8,
     /// `None` for a client whose requests are checked but not measured.
+    #[serde(with = "recorded_schedule")]
     pub schedule: Option<Schedule>,
     /// The client only polls for the latest position.
     pub is_observer: bool,
@@ -83,6 +85,22 @@ pub struct Schedule {
     /// The start of the cool-down.
     pub measure_end: UnixMicros,
     pub end: UnixMicros,
+}
+
+/// Encodes a schedule without `measure_end`, which is recorded as [`Event::MeasurementEnd`].
+mod recorded_schedule {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::{Schedule, UnixMicros};
+
+    pub fn serialize<S: Serializer>(schedule: &Option<Schedule>, serializer: S) -> Result<S::Ok, S::Error> {
+        schedule.map(|schedule| (schedule.load_start, schedule.measure_start, schedule.end)).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Schedule>, D::Error> {
+        let times = Option::<(UnixMicros, UnixMicros, UnixMicros)>::deserialize(deserializer)?;
+        Ok(times.map(|(load_start, measure_start, end)| Schedule { load_start, measure_start, measure_end: end, end }))
+    }
 }
 
 impl Schedule {
@@ -257,8 +275,10 @@ pub enum StorageCondition {
 pub fn create_history_file(directory: &Path, name: &str, info: ClientInfo) -> anyhow::Result<FrameFileWriter<Event>> {
     let mut file = FrameFileWriter::create(&directory.join(format!("{name}.{FILE_EXTENSION}")))?;
     let index_count = Event::OrderIndexCount(info.order_index_count);
+    let measurement_end = info.schedule.map(|schedule| Event::MeasurementEnd(schedule.measure_end));
     file.append(&Event::Start(info))?;
     file.append(&index_count)?;
+    measurement_end.iter().try_for_each(|event| file.append(event))?;
     Ok(file)
 }
 
