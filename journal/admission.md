@@ -45,6 +45,35 @@ Links of 200 Mbit/s, which carry 13,300 writes/s at 36 / 66 before:
 - **Rare large orders passed every limit,** since each was alone in its flow. The mean order that was served grew from 2.4 to 4.5 kB. A client now counts its smaller bulk writes too.
 - **Slow growth after any short queue** cost a fifth of the throughput when cores were the limit: 17,000 against 21,800. It now follows only the link.
 - **The threads' signal repeated the mistake of the [rate limits](rate-limits.md).** At scale 1 on 32 full cores, threads are late at any rate of orders. With 10 ms, 42,000 of 96,000 writes/s were answered, against all before.
-  Scale 0.3 on 9 cores did not show it. The signal now starts at 100 ms, is subtracted from the link's, and the jobs' signal is gone.
+  Scale 0.3 on 9 cores did not show it. Starting the signal at 100 ms, subtracting it from the link's, and dropping the jobs' did not suffice either.
 - **A link that serves connections in turn hides its queue.** With 4 MB of segments in flight, a ping was 10 to 20 ms late, and holds 100.
 
+## A node's own limit was removed
+
+`8af59ccd` is the last commit that changed it. On an idle machine of 32 cores, scale 1 for 10 s, one run each:
+
+| `8af59ccd` | Answered of 96,500 | Holds | Orders |
+|---|---|---|---|
+| As it is, twice | 88,100; 93,900 | 230 / 609; 249 / 499 | 535 / 3,437; 631 / 3,326 |
+| **Without the node's own limit,** which is what remains | All | 107 / 281 | 177 / 414 |
+| Also without windows, while the host withheld CPU time | All | 187 / 703 | 273 / 1,756 |
+
+The main job ranks above the overload, and there was no time to find which of the two signals was at fault. With the own limit, that machine gave the following, three cases at a time:
+
+| Bottleneck | Offered | Answered | Holds, usual | Holds | Failed holds and follow-ups |
+|---|---|---|---|---|---|
+| One core for each node | 112,500 | 36,800 | 29 / 54 | 252 / 868 | 0 |
+| Links of 200 Mbit/s | 34,400 | 14,500 | 28 / 68 | 165 / 1,630 | 0 |
+| The same | 68,100 | 6,600 | 28 / 63 | 3,114 / 5,901 | 14,044, with 7 leader changes |
+| The store `gcs`, which refused few requests | 70,400 | 65,600 | 45 / 65 | 187 / 777 | 0 |
+
+Two further cases, twice the cores' capacity and a throttled leader, printed nothing within 110 s. The cause is unknown. **No overload was measured without the own limit,** except for the second row of the first table.
+
+A leader on one core that is stopped for half of 5 s, at 17,900 writes/s: before, every write was answered, holds took 97 / 419, and the usual latency returned within a second. So that case does not make a leader stay behind.
+With the own limit at 10 ms, holds took 88 / 247 and 13,169 orders were refused.
+
+## What stands in the way
+
+- **No signal tells a node that its orders make it late.** Delay alone does not. A control that undoes a decrease which has not shortened the delay was not tried.
+- **A step to three times a link's capacity deposes the leader** after 77 ms of silence, before any limit can fall. Windows that at most double in a round trip were not tried.
+- **Clients send their oldest order first** and keep those of the last 5 s. At 0.7 of the capacity these take 12 s to drain, by calculation. [Credits](credits.md) says why the newest is not first.

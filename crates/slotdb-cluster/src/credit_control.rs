@@ -1,5 +1,4 @@
-//! A credit limit: the cost that one connection may have unanswered in one flow. The leader derives one from its queues,
-//! and each node another from its own. The lower applies.
+//! The leader's credit limit: the cost that one connection may have unanswered in one flow.
 //!
 //! Every connection has the same limit, so under overload those that use the most wait and the others do
 //! not. A flow's unanswered cost is its rate times its latency. So when the queueing delay has exceeded its target for a
@@ -20,10 +19,10 @@ use crate::wire::{CreditUsage, MIN_CLUSTER_COST};
 const GROWTH_STEP: f64 = 1.0 / 32.0;
 const MIN_DECREASE_RATIO: f64 = 0.5;
 
-/// What a node has measured at one time.
+/// What the leader has measured at one time.
 #[derive(Clone, Copy)]
 pub(crate) struct LoadSample {
-    /// How long submissions wait for a thread.
+    /// How long submissions wait for the sequencer.
     pub queue_delay: Duration,
     /// How long messages queue on the way between the leader and a follower, and back.
     pub link_delay: Duration,

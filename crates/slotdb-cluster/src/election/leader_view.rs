@@ -33,9 +33,6 @@ pub(crate) struct LeaderView {
     pub is_shedding: bool,
     /// An operator waits for its clients to leave.
     pub is_drained: bool,
-    /// How long messages have recently queued between this node and the leader, or the leader and its followers.
-    /// The last value stays while the leader is not responsive, which a longer queue can cause.
-    pub link_delay: Duration,
     /// By how much the cluster's slowness delays the replacement of a failed leader.
     pub detection_delay: Duration,
     /// The leader may have an older format, and then cannot read an inbox object or an abort list of this node.

@@ -80,7 +80,6 @@ pub(super) struct Ingress {
     forward_times: ForwardTimes,
     /// That of the last step's [`Pacing`].
     pub poll_interval: Duration,
-    pub client_thread_delay: Duration,
     fold_requests: VecDeque<PeerMessage>,
     inbox: InboxWriter,
     direct_writer: DirectWriter,
@@ -118,7 +117,6 @@ impl Ingress {
             is_forward_due: false,
             forward_times: ForwardTimes::default(),
             poll_interval: Duration::ZERO,
-            client_thread_delay: Duration::ZERO,
             fold_requests: VecDeque::new(),
             inbox: InboxWriter::new(config.node_id),
             direct_writer: DirectWriter::new(config.tuning.max_fold_delay),
@@ -393,7 +391,6 @@ impl Ingress {
         self.forward_queue.segments.update_state(now, view.follower_count + 1, replica);
         self.direct_path.detection_delay = view.detection_delay;
         self.credits.set_leader_limit(view.grant.map(|grant| grant.limit), view.follower_count + 1);
-        self.credits.record_own_delays(now, self.client_thread_delay, view.link_delay, self.get_backlog_share() >= 1.0);
         view.grant.into_iter().for_each(|grant| self.sweep.record_resend_token(now, grant.resend_token));
         let first_writer_day = replica.state.get_catalog().get_first_writer_day();
         if std::mem::replace(&mut self.first_writer_day, first_writer_day) != first_writer_day {

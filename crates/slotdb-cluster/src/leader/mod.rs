@@ -195,7 +195,6 @@ impl Leader {
             grant: Some(self.get_grant()),
             follower_count,
             is_local: true,
-            link_delay: self.followers.get_link_delay(now),
             is_taking_over: !self.is_active(),
             is_partitioned: self.isolation.is_awaiting_takeover(now, timeouts) && self.is_partitioned(now, timeouts),
             ..LeaderView::default()

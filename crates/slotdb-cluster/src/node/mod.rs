@@ -207,11 +207,6 @@ impl Node {
         self.ingress.poll_interval
     }
 
-    /// How long a request now waits for the thread that reads its connection.
-    pub fn set_client_thread_delay(&mut self, delay: Duration) {
-        self.ingress.client_thread_delay = delay;
-    }
-
     /// The size of the memory layers that no checkpoint covers.
     pub fn get_memory_state_bytes(&self) -> usize {
         self.replica.state.get_memory_bytes()
@@ -394,7 +389,6 @@ impl Node {
             self.replica.get_cursor().get_claim_format_version().is_none() && self.replica.get_staleness(now).is_none();
         LeaderView {
             is_partitioned: view.is_partitioned || self.older_format.is_some() || self.lacks_mirror_reports(now),
-            link_delay: if view.is_local { view.link_delay } else { self.advisor.get_link_delay() },
             detection_delay: self.timeouts.get_detection_delay(),
             is_access_impaired: self.own_access.is_impaired && !is_planted(PlantedBug::KeepClientsWithoutStore),
             is_shedding: self.own_access.is_degraded() || self.is_drained,

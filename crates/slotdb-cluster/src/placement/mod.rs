@@ -136,11 +136,6 @@ impl Advisor {
         }
     }
 
-    /// See [`LeaderView::link_delay`].
-    pub fn get_link_delay(&self) -> Duration {
-        self.queueing.latest_delay
-    }
-
     pub fn count_movable_clients(&self) -> usize {
         self.movable_clients.len().max(self.returning.map_or(0, |(client_count, _)| client_count))
     }

@@ -24,8 +24,6 @@ const MIN_MESSAGE_RATE: u32 = 8000;
 pub(super) struct QueueingDelay {
     shortest_round_trip: Option<Duration>,
     previous_sample: Duration,
-    /// The lower of the last two samples.
-    pub latest_delay: Duration,
     delay: Duration,
 }
 
@@ -39,7 +37,6 @@ impl QueueingDelay {
         self.shortest_round_trip = Some(shortest);
         // One sample alone can be late because a thread was briefly not scheduled.
         let sample = std::mem::replace(&mut self.previous_sample, round_trip - shortest).min(round_trip - shortest);
-        self.latest_delay = sample;
         self.delay += sample.saturating_sub(self.delay) / RISE_DIVISOR;
         self.delay -= self.delay.saturating_sub(sample) / FALL_DIVISOR;
     }

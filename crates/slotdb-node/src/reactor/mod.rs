@@ -3,7 +3,6 @@
 //! It never waits for I/O. Each iteration gives every input queue a bounded time slice, so a flood
 //! in one queue delays the others, and the node's deadlines, by at most that slice.
 
-mod delay_probe;
 mod outputs;
 mod scheduler_thread;
 mod workers;
@@ -22,7 +21,6 @@ use crate::checkpoints::Checkpoints;
 use crate::clock::{Clock, convert_deadline};
 use crate::context::Context;
 use crate::inputs::{Event, EventQueues, SizedEvent};
-use delay_probe::DelayProbe;
 use outputs::Outputs;
 
 const QUEUE_SLICE: Duration = Duration::from_micros(400);
@@ -39,7 +37,6 @@ pub struct Reactor {
     outputs: Outputs,
     node: Node,
     role: NodeRole,
-    delay_probe: DelayProbe,
 }
 
 impl Reactor {
@@ -51,7 +48,6 @@ impl Reactor {
             store_clock: None,
             node,
             role: NodeRole::default(),
-            delay_probe: DelayProbe::new(),
         }
     }
 
@@ -72,10 +68,6 @@ impl Reactor {
             }
             if let Some(delay) = queues.clients_queued_at.take().map(|queued_at| queued_at.elapsed()) {
                 self.context.statistics.stages.record_sample(WriteStage::InputQueue.create_sample(delay));
-            }
-            if !queues.clients.is_empty() {
-                let delay = self.delay_probe.measure_delay(woken_at, &self.context.runtimes.connections);
-                self.node.set_client_thread_delay(delay);
             }
             self.handle_queue(&mut queues.clients);
             deadline = self.advance_node();

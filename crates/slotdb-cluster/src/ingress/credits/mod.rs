@@ -16,22 +16,13 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::{
     CreditLimits, EncodedSubmission, MAX_CREDIT_LIMIT, Refusal, WRITE_OVERHEAD_COST, WriteCharge, WriteLimit,
 };
-use slotdb_log::MAX_LINK_DELAY;
 
 use self::windows::{FlowCostHistogram, Windows};
-use crate::credit_control::{CreditControl, LoadSample};
 use crate::node::config::NodeTuning;
 use crate::node::effects::Effects;
 use crate::wire::{CreditUsage, MIN_CLUSTER_COST, PeerMessage, STANDBY_PING_INTERVAL};
 
 const REPORT_INTERVAL: Duration = STANDBY_PING_INTERVAL.saturating_mul(2);
-/// What the node's own control takes for the latency of a PUT. Its queues are ahead of the store and show a change at once,
-/// and a measured latency would rise with the queue of a full link.
-const OWN_CONTROL_LATENCY: Duration = MAX_LINK_DELAY.saturating_mul(2);
-/// On a machine whose cores other work fills, threads are tens of milliseconds late at any rate of writes, and a lower
-/// limit would only refuse orders. With this divisor the limit falls from 100 ms. See `journal/admission.md`.
-const THREAD_DELAY_DIVISOR: u32 = 5;
-
 /// That of a large bulk write. A small urgent one has rank 0, and a higher rank is refused earlier.
 const MAX_RANK: usize = 2;
 
@@ -106,8 +97,6 @@ pub(crate) struct Credits {
     accounts: HashMap<ConnectionId, Account>,
     usage: NodeUsage,
     leader_limit: usize,
-    /// The leader cannot see the queues of this node's own link and threads.
-    own_control: CreditControl,
     node_count: usize,
     /// The accounts with a submission that was added or removed since `poll_released` last returned `None`.
     changed_ids: Vec<ConnectionId>,
@@ -129,8 +118,7 @@ impl Credits {
             max_state_bytes: tuning.max_memory_state_bytes,
         };
         let (accounts, changed_ids, reported_at) = Default::default();
-        let own_control = CreditControl::new(reported_at, MAX_CREDIT_LIMIT);
-        Self { accounts, usage, leader_limit: MAX_CREDIT_LIMIT, own_control, node_count: 1, changed_ids, reported_at }
+        Self { accounts, usage, leader_limit: MAX_CREDIT_LIMIT, node_count: 1, changed_ids, reported_at }
     }
 
     /// The latest limit of any leader.
@@ -141,21 +129,6 @@ impl Credits {
     /// Without a leader, `leader_limit` is `None` and the previous one stays.
     pub(super) fn set_leader_limit(&mut self, leader_limit: Option<usize>, node_count: usize) {
         (self.leader_limit, self.node_count) = (leader_limit.unwrap_or(self.leader_limit), node_count);
-    }
-
-    /// `thread_delay` is the wait for this node's client threads. See [`LoadSample`] for the others.
-    pub(super) fn record_own_delays(
-        &mut self,
-        now: Instant,
-        thread_delay: Duration,
-        link_delay: Duration,
-        is_memory_low: bool,
-    ) {
-        // The node yields before the leader lowers the limit of all. Late threads lengthen a round trip at both ends.
-        let link_delay = link_delay.saturating_sub(thread_delay * 2) + MAX_LINK_DELAY / 2;
-        let queue_delay = thread_delay / THREAD_DELAY_DIVISOR;
-        let sample = LoadSample { queue_delay, link_delay, put_latency: OWN_CONTROL_LATENCY, is_memory_low };
-        self.own_control.record_sample(now, sample);
     }
 
     /// The cost of the base class's submissions that are on their way through the cluster.
@@ -238,19 +211,13 @@ impl Credits {
         let flow_limit = std::mem::take(&mut self.usage.flow_costs).find_noticeable_limit()?;
         let largest_flow_cost = flow_limit.max(self.usage.windows.get_largest_cost() / self.accounts.len().max(1));
         let pending_cost = self.usage.urgent.cost + self.usage.bulk.cost;
-        let own_usage = CreditUsage { pending_cost: pending_cost.saturating_mul(self.node_count), largest_flow_cost };
-        self.own_control.record_usage(None, own_usage);
         (pending_cost > MIN_CLUSTER_COST / self.node_count / 2)
             .then_some(PeerMessage::ReportUsage(CreditUsage { pending_cost, largest_flow_cost }))
     }
 
-    fn get_lowest_limit(&self) -> usize {
-        self.leader_limit.min(self.own_control.get_limit())
-    }
-
     /// Resizes the windows, with the same least sizes as in [`Self::compute_limits`], and returns the flows' limits.
     fn update_limits(&mut self) -> CreditLimits {
-        let size = self.get_lowest_limit().saturating_mul(self.accounts.len()).max(1);
+        let size = self.leader_limit.saturating_mul(self.accounts.len()).max(1);
         let windows = &mut self.usage.windows;
         (windows.large_size, windows.shared_size) = (size, size.max(MIN_CLUSTER_COST / self.node_count));
         windows.urgent_size = windows.shared_size.max(self.usage.bulk.cost);
@@ -265,7 +232,7 @@ impl Credits {
         let free_count = usage.get_max_count(false).saturating_sub(usage.pending_count);
         let free_cost = usage.get_free_bytes(MAX_RANK).min(free_count.saturating_mul(WRITE_OVERHEAD_COST));
         let flow_count = usage.base_class.flow_count + usage.windows.count_ready_flows();
-        let bulk = self.get_lowest_limit().min(free_cost).max(min_cost / flow_count.max(1)).max(1);
+        let bulk = self.leader_limit.min(free_cost).max(min_cost / flow_count.max(1)).max(1);
         let urgent = bulk.max(usage.bulk.cost.max(min_cost) / usage.urgent.flow_count.max(1)).min(MAX_CREDIT_LIMIT);
         CreditLimits { bulk, urgent }
     }

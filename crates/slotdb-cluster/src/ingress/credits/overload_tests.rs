@@ -1,10 +1,11 @@
-//! Thousands of clients that obey their limits, one node's credit, and a bottleneck behind it.
+//! Thousands of clients that obey their limits, one node's credit, and a leader that is the bottleneck.
 
 use slotdb_format::ids::{Sequence, WriterId};
 use slotdb_format::model::{Insert, Intent, Operation, Submission};
 use slotdb_format::wire::{ClientResponse, INITIAL_CREDIT_LIMIT};
 
 use super::*;
+use crate::credit_control::{CreditControl, LoadSample};
 use crate::node::io::Output;
 
 const CLIENT_COUNT: usize = 4000;
@@ -30,15 +31,13 @@ struct Model {
     /// A client refuses a further order.
     max_backlog_count: usize,
     offered_count: usize,
-    /// Whatever the load is. A round trip to the leader includes it twice.
-    thread_delay: Duration,
+    control: CreditControl,
     now: Instant,
 }
 
 impl Model {
     fn new(max_backlog_count: usize) -> Self {
-        let mut credits = Credits::new(&NodeTuning::default());
-        credits.set_leader_limit(None, 3);
+        let credits = Credits::new(&NodeTuning::default());
         Self {
             credits,
             clients: vec![Client { limit: INITIAL_CREDIT_LIMIT, backlog_count: 0, in_flight_count: 0 }; CLIENT_COUNT],
@@ -47,7 +46,7 @@ impl Model {
             committing: vec![Vec::new(); COMMIT_LATENCY_MS].into(),
             max_backlog_count,
             offered_count: 0,
-            thread_delay: Duration::ZERO,
+            control: CreditControl::new(Instant(0), MAX_CREDIT_LIMIT),
             now: Instant(0),
         }
     }
@@ -72,9 +71,17 @@ impl Model {
             client.backlog_count = (client.backlog_count + 1).min(self.max_backlog_count);
             self.send_backlog(self.offered_count % CLIENT_COUNT);
         }
-        let link_delay = Duration::from_millis((self.bottleneck.len() / CAPACITY) as u64);
-        self.credits.record_own_delays(self.now, self.thread_delay, link_delay + self.thread_delay * 2, false);
-        self.credits.poll_report(self.now);
+        let sample = LoadSample {
+            queue_delay: Duration::from_millis((self.bottleneck.len() / CAPACITY) as u64),
+            link_delay: Duration::ZERO,
+            put_latency: Duration::from_millis(COMMIT_LATENCY_MS as u64),
+            is_memory_low: false,
+        };
+        if let Some(PeerMessage::ReportUsage(usage)) = self.credits.poll_report(self.now) {
+            self.control.record_usage(None, usage);
+        }
+        self.control.record_sample(self.now, sample);
+        self.credits.set_leader_limit(Some(self.control.get_limit()), 1);
         let mut effects = Effects::default();
         while let Some(intent_id) = self.credits.poll_released(&mut effects) {
             let accounted = &mut self.usages[intent_id.sequence.0 as usize];
@@ -139,11 +146,4 @@ fn overload_from_thousands_of_connections_keeps_the_bottleneck_busy_and_short_an
 #[should_panic(expected = "a backlog remains")]
 fn known_issue_backlog_of_half_the_default_timeout_ends_within_five_seconds() {
     check_overload_and_recovery(CAPACITY * 7 / 10 * 5000 / CLIENT_COUNT);
-}
-
-#[test]
-fn threads_that_are_late_at_any_load_hold_no_order_back() {
-    let mut model = Model { thread_delay: Duration::from_millis(60), ..Model::new(2) };
-    let rate = CAPACITY * 9 / 10;
-    assert_eq!(model.run_load(rate, 3000).0, rate * (3000 - COMMIT_LATENCY_MS));
 }
