@@ -153,6 +153,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Read turns](read-turns.md)
 - [The limit on separate machines](network-roofline.md)
 - [The national on-sale on separate machines](national-on-separate-machines.md)
+- [A slow leader on separate machines](slow-leader-on-separate-machines.md)
 - [Tuning the peer](peer-slatedb.md)
 - [Comparison with the previous release](release-comparison.md)
 
@@ -162,6 +163,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [An independent check of the promises](independent-check.md)
 - [A second reading of the changed tests after 0.4.0](review-of-test-changes-0.5.md)
 - [A second reading of the changed tests after 0.5.0](review-of-test-changes-0.6.md)
+- [A second reading of the tests that the work on speed changed](review-of-speed-tests-0.6.md)
 - [The promises of 0.5.0, checked on real processes](promise-check-0.5.md)
 - [Simulation and model checking](simulation.md)
 - [An independent check of the clock record](review-of-log-time.md)

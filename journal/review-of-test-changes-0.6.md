@@ -13,4 +13,4 @@ A reader, a model that wrote none of the changes, read every existing test, orac
 | The comparison with PostgreSQL skips its error "more than one row" | Not repaired. It applies only to random statements, whose errors can depend on the order of evaluation |
 | A `stale` read needs a node that was current within 4 s | None: it is [the fix of a leak](bugs/stale-read-skips-purge-and-token-checks.md) |
 
-No second reader has seen the repairs, or the tests that changed later: those of the box office, of request connections, of a drained follower's takeover and of held GETs.
+[A later reading](review-of-speed-tests-0.6.md) covers the repairs `e7ded997`, `f7009fb9` and `3533f28d`. No second reader has seen the others, or the tests that changed later: those of the box office, of request connections, of a drained follower's takeover and of held GETs.

@@ -5,15 +5,14 @@
 | Script | Cause | Next step |
 |---|---|---|
 | `slotdb-audit run --storage-profile slow`: 3 of 20 runs on a loaded machine stalled for 6.4 to 11.2 s beside a healthy node; the limit is 6 s | Start-up, the lease rule and takeovers add up, and a candidate whose fences mostly hang is kept | Replacing that candidate was tried and undone; see `faults-on-slow-store-stall-writes.md` |
-| A lost segment whose writer is unreachable, or whose copy only the primary has | A silent writer cannot be told from a dead one, and a marker is final | Let a later copy replace a marker; see [the attempts](../lost-values.md). Two expected failures |
+| The history of a lost segment whose writer returns late, and a mirror's lost segment after a purge | A late copy is a new write, and a purge removes the primary's history | See [the attempts](../lost-values.md). Two expected failures |
 | A hidden pause, for a caller without a clock | [No node can tell](hidden-pause-serves-stale-reads.md) | None is possible |
-| Collapse and stalls under overload, known bugs 4.1 to 4.9 | Lateness creates work: repeated reads of the log, reconnects, resends and jobs | Not attempted. Only 4.8 has an expected failure |
+| The rest of overload, known bugs 4.1 to 4.9 | See the section Load of the known issues | See [admission](../admission.md), [read turns](../read-turns.md) and [catching up](../catching-up.md) |
 | Past 700 million keys, 4 GiB do not hold the filters, the rest of 4.7 | The leader probes every run itself | Probes at the owners of the tables. [A larger machine](filters-limited-to-one-gibibyte.md) is used. `known_issue_new_keys_need_reads_once_the_filters_exceed_the_memory` |
 | The only node that can read the tables does not lead without a link, the rest of 5.4 | The log advances, so nothing shows it a fault | It has an expected failure |
 | A failover at peak misses its target (4.8), and a restart of twelve nodes at peak has no result | A node that has just restarted sends its pre-vote late | See [catching up](../catching-up.md) |
 | Late denials, a regression of the fix of 5.8: a client with one address and a paused learned node gets a denial after 2.4 s, where 0.5.0 took 0.3 | It waits for the handshake with each learned node | No expected failure |
 | `purge` ran for over 150 s beside a follower's stalled cache disk, as in 0.5.0 | By reading, the command's wait for that node has no end | No expected failure |
-| A flipped bit in a segment, `seal` and `restore` lose values that a sealed node has, with status 0 | The writer's repair compares only sizes | Compare checksums. No expected failure |
 | A cut-off node refuses recent times on an idle database, 5.10 | `AdvanceLog` has no path through the inbox | Not attempted. It has an expected failure |
 | Panics from peers' durations, a decreasing batch time and a malformed reserved value, the rest of 5.11 | Unchecked arithmetic and assertions | Extend the fuzz targets. No expected failure |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
