@@ -92,3 +92,31 @@ async fn a_log_that_the_lease_shows_to_be_incomplete_is_never_current() {
     let error = tokio::time::timeout(TIMEOUT, node.wait_stopped()).await.unwrap().unwrap_err();
     assert!(error.to_string().contains(&format!("{} is missing", ObjectName::Slot(SlotNumber(0)))), "{error}");
 }
+
+#[tokio::test]
+async fn node_that_is_still_replaying_reports_no_old_cluster_version_to_a_purge() {
+    use slotdb_emulator::{Fault, FaultKind, Operation};
+
+    let emulator = crate::start_emulator();
+    let start_node = async || [slotdb_node::start_node(crate::create_options(&emulator)).await.unwrap()];
+    let nodes = start_node().await;
+    crate::connect_client(&nodes).await;
+    nodes[0].shutdown().await.unwrap();
+    emulator
+        .add_fault(
+            Fault::new(FaultKind::Refuse)
+                .with_operation(Operation::Get)
+                .with_key_substring("/log/00000000000000000001"),
+        )
+        .unwrap();
+    let nodes = start_node().await;
+    let clear_faults = async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        emulator.clear_faults();
+    };
+    let check_purge = async {
+        let database = slotdb::Database::connect([nodes[0].get_address().to_string()]).await.unwrap();
+        database.with_timeout(crate::TIMEOUT).check_purge(None).await
+    };
+    tokio::join!(check_purge, clear_faults).0.unwrap();
+}

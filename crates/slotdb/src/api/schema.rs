@@ -198,7 +198,7 @@ impl Database {
     #[doc(hidden)]
     pub async fn check_purge(&self, position: Option<Position>) -> Result<()> {
         // A node of release 0.4.0 passes the check itself.
-        if self.get_status().await?.cluster_version < ClusterVersion::V5.to_number() {
+        if !self.has_cluster_version_5().await? {
             return Err(InvalidInput::new(PURGE_VERSION_MESSAGE).into());
         }
         let query = Query::PurgeCheck { position: position.unwrap_or_default() };
@@ -241,8 +241,19 @@ impl Database {
 
     /// A leader of release 0.4.0 could not decode the operation.
     pub(super) async fn require_cluster_version(&self, feature: &str) -> Result<()> {
-        let is_current = self.get_status().await?.cluster_version >= ClusterVersion::V5.to_number();
-        Ok(if is_current { ClusterVersion::V5 } else { ClusterVersion::V4 }.require_v5(feature)?)
+        Ok(if self.has_cluster_version_5().await? { ClusterVersion::V5 } else { ClusterVersion::V4 }
+            .require_v5(feature)?)
+    }
+
+    /// A node reports an earlier version until it has replayed the log, which a strong read waits for.
+    async fn has_cluster_version_5(&self) -> Result<bool> {
+        let is_reported =
+            async || self.get_status().await.map(|status| status.cluster_version >= ClusterVersion::V5.to_number());
+        if is_reported().await? {
+            return Ok(true);
+        }
+        self.with_consistency(Consistency::Strong).query(Query::Get { keys: Vec::new() }).await?;
+        is_reported().await
     }
 
     pub(super) async fn commit_schema_change(&self, operation: Operation) -> Result<Verdict> {
