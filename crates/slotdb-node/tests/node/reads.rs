@@ -17,6 +17,13 @@ const HEAVY_PERMIT_COUNT: u64 = 1536;
 /// A node whose rows are only in a checkpoint, and which caches none of them.
 /// One test at a time has the result, since the held GETs of each take thousands of the process's file descriptors.
 async fn start_uncached_node(emulator: &Emulator) -> ([NodeHandle; 1], MutexGuard<'static, ()>) {
+    start_uncached_node_with_staleness(emulator, create_options(emulator).tuning.max_staleness).await
+}
+
+async fn start_uncached_node_with_staleness(
+    emulator: &Emulator,
+    max_staleness: Duration,
+) -> ([NodeHandle; 1], MutexGuard<'static, ()>) {
     static DESCRIPTOR_LOCK: Mutex<()> = Mutex::const_new(());
     let guard = DESCRIPTOR_LOCK.lock().await;
     let mut options = create_options(emulator);
@@ -34,8 +41,7 @@ async fn start_uncached_node(emulator: &Emulator) -> ([NodeHandle; 1], MutexGuar
     let mut options = create_options(emulator);
     // No block fits, so every scan needs a GET.
     options.storage.cache_bytes = 2;
-    // On a busy machine too, the view answers every `local` read.
-    options.tuning.max_staleness = TIMEOUT;
+    options.tuning.max_staleness = max_staleness;
     ([start_node(options).await.unwrap()], guard)
 }
 
@@ -87,6 +93,7 @@ async fn reads_beyond_the_permits_of_one_connection_wait_for_as_long_as_their_ca
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reads_beyond_the_capacity_of_one_connection_are_refused_while_other_connections_are_served() {
+    const READ_COUNT: usize = 16_384;
     let emulator = start_emulator();
     let (nodes, _guard) = start_uncached_node(&emulator).await;
     let (database, other) = (connect_client(&nodes).await, connect_client(&nodes).await);
@@ -94,13 +101,18 @@ async fn reads_beyond_the_capacity_of_one_connection_are_refused_while_other_con
     block_table_reads(&emulator);
     let database = database.with_consistency(Consistency::Local).with_timeout(Duration::from_secs(120));
     // Each counts as over 4 KiB of the connection's 64 MiB.
-    let mut reads: JoinSet<_> = (0..16_384).map(|_| count_rows(database.clone())).collect();
+    let mut reads: JoinSet<_> = (0..READ_COUNT).map(|_| count_rows(database.clone())).collect();
     let result = reads.join_next().await.unwrap().unwrap();
     assert!(matches!(result, Err(Error::Refused(RefusalReason::Overloaded))), "{result:?}");
     assert!(other.get(TABLE, -1).await.unwrap().row.is_some());
     emulator.clear_faults();
     let success_count = reads.join_all().await.iter().filter(|result| result.is_ok()).count();
     assert!(success_count >= 15_000, "{success_count}");
+    let refusal_count = nodes[0].get_status().await.unwrap().refusal_count;
+    assert!(
+        refusal_count as usize >= READ_COUNT - success_count,
+        "{refusal_count} refusals, {success_count} successes"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

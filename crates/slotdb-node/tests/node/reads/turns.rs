@@ -14,12 +14,20 @@ struct Reader {
     answered_count: u64,
     refused_count: u64,
     rate_limits: RateLimits,
+    rate_limits_message_count: u64,
 }
 
 impl Reader {
     async fn connect(node: &NodeHandle) -> Self {
         let (connection, rate_limits) = (open_connection(node).await, RateLimits::default());
-        Self { connection, sent_count: 0, answered_count: 0, refused_count: 0, rate_limits }
+        Self {
+            connection,
+            sent_count: 0,
+            answered_count: 0,
+            refused_count: 0,
+            rate_limits,
+            rate_limits_message_count: 0,
+        }
     }
 
     /// Returns once the node has decoded them.
@@ -55,7 +63,11 @@ impl Reader {
             ClientResponse::Read { result: Err(RequestError::Refused(Refusal::Overloaded)), .. } => {
                 self.refused_count += 1
             }
-            ClientResponse::RateLimits(limits) => self.rate_limits = limits,
+            ClientResponse::RateLimits(limits) => {
+                self.rate_limits = limits;
+                self.rate_limits_message_count += 1;
+            }
+            ClientResponse::Advice(_) => {}
             response => return Some(response),
         }
         None
@@ -71,7 +83,8 @@ impl Reader {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn waiting_reads_are_limited_let_a_write_pass_and_do_not_start_after_their_timeout() {
     let (emulator, short_timeout) = (start_emulator(), Duration::from_millis(100));
-    let (nodes, _guard) = start_uncached_node(&emulator).await;
+    // On a busy machine too, the view answers every `local` read.
+    let (nodes, _guard) = start_uncached_node_with_staleness(&emulator, TIMEOUT).await;
     let database = connect_client(&nodes).await.with_route(Route::Log);
     assert!(database.insert(TABLE, -1, vec![1]).await.unwrap().is_accepted());
     let get_started_count = async || nodes[0].get_status().await.unwrap().read_count;
@@ -88,8 +101,12 @@ async fn waiting_reads_are_limited_let_a_write_pass_and_do_not_start_after_their
     let mut reader = Reader::connect(&nodes[0]).await;
     reader.send_reads(32, TIMEOUT).await;
     reader.send_reads(1000, short_timeout).await;
+    // On a busy machine the node may evict its clients, which disconnects a writer that has not subscribed.
+    reader.connection.writer.queue_message(&ClientRequest::Subscribe { is_movable: false }).unwrap();
     assert!(is_committed(&reader.send_request(&create_insert(1 << 20, 8)).await));
     assert!(!reader.rate_limits.read_interval.is_zero());
+    let mut light_reader = Reader::connect(&nodes[0]).await;
+    light_reader.send_reads(1, TIMEOUT).await;
     tokio::time::sleep(short_timeout).await;
 
     emulator.clear_faults();
@@ -97,7 +114,9 @@ async fn waiting_reads_are_limited_let_a_write_pass_and_do_not_start_after_their
         scraper.receive_reads().await;
         assert_eq!(scraper.answered_count, 32);
     }
-    assert_eq!(get_started_count().await - initial_count, 101 * 32);
+    light_reader.receive_reads().await;
+    assert_eq!((light_reader.answered_count, light_reader.rate_limits_message_count), (1, 0));
+    assert_eq!(get_started_count().await - initial_count, 101 * 32 + 1);
     wait_until("the rate limit has ended", async || {
         reader.send_reads(1, TIMEOUT).await;
         reader.receive_reads().await;
