@@ -23,6 +23,21 @@ These tests can fail: [`.ci/upgrade`](starved-upgrade-refuses-old-clients.md), [
 
 ## Seeds that fail
 
+At `e37a2364`, six of the seeds 400000000 to 400099999 fail with `Progress`. All still advance when the check fails. The causes come from their traces and the code; no fix was tried, and no seed was run on another commit.
+
+**A follower closes about one gap of its stream per round**, a regression of `acf36aaa`: 400047888, 400096237 and 400099682. The leader's `backlog_bytes` is 500, so its stream has many gaps.
+
+- `Replica::has_stream_gap` checks only the first queued batch. Once a round reaches that batch, `Rounds::run_due_work` cancels the round, and the next starts up to 2.5 s later. The followers' reported positions stop at streamed batches. Before, a round ran until the follower had caught up.
+- The queue `ahead` is in order of arrival, so a relay's batches that would fill the gap wait behind it (400096237).
+- The follower has checkpoint duty, so no newer checkpoint lets it skip.
+- In 400047888 the leader is dead, and the takeover waits for these rounds for 15 s. By reading, a follower that closes a silent link itself keeps its `session`, so `has_session` stays true.
+
+Proposed: cancel no round while any queued batch follows a gap, order `ahead` by position, and end the session when its link times out. The default backlog of 128 MiB should make repeated gaps rare, which was not measured.
+
+**Checkpoints wait for slow reads of tables**: 400013406, 400051766 and 400087786. The checkpointer is current, allows 8 runs, and has a cache of at most 8 kB and tables of at most 1,500 bytes. It still publishes checkpoints, but with pauses of up to 4, 10 and 2.5 s, in which it reads dozens of old tables with two GETs each.
+These are apparently merges, as in [140023346](stalls-of-ten-seeds.md): at the limit of runs, a checkpoint waits for one, and takes only one flush job. Since `5bd8ddff` the simulation limits job memory to the cache's size, so these nodes run one merge at a time. Whether that contributes is not known.
+Proposed: replay them without that limit, and extend the check's timeout while checkpoints or merges advance.
+
 At `0e60345a`, three of the seeds 300000000 to 300099999 fail with `Progress`. Their traces were read, but no cause is proved:
 
 - 300005781: the leader has no store, and reads through its only running follower. It logs an entry every 5 s and sends hundreds of GETs of tables, while a resolve waits.
