@@ -142,6 +142,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What separate machines showed](multi-machine.md)
 - [Figures of release 0.3.0](figures-of-0.3.md)
 - [Figures of release 0.4.0 and earlier](figures-of-0.4.md)
+- [Figures of release 0.6.0, beside 0.5.0](figures-of-0.6.md)
 - [The national on-sale as a benchmark](national-benchmark.md)
 - [The CPU of the client and the workers](client-cpu.md)
 - [Watches and views](watches.md)
