@@ -9,9 +9,10 @@
 | A watch delivers a recovered row's put twice | [The recovery is an ordinary write](recovery-repeats-write-in-watch.md) | Mark it in the log, or repair the value under its old version. It has an expected failure |
 | A hidden pause, for a caller without a clock | [No node can tell](hidden-pause-serves-stale-reads.md) | None is possible |
 | The rest of overload, known bugs 4.1 to 4.9 | See the section Load of the known issues | See [admission](../admission.md), [read turns](../read-turns.md) and [catching up](../catching-up.md) |
+| A fifth of the reads fail at scale 1 on one machine, a regression | [Not traced](reads-fail-on-a-full-machine.md) | No expected failure |
 | Past 700 million keys, 4 GiB do not hold the filters, the rest of 4.7 | The leader probes every run itself | Probes at the owners of the tables. [A larger machine](filters-limited-to-one-gibibyte.md) is used. `known_issue_new_keys_need_reads_once_the_filters_exceed_the_memory` |
 | The only node that can read the tables does not lead without a link, the rest of 5.4 | The log advances, so nothing shows it a fault | It has an expected failure |
-| A failover at peak misses its target (4.8), and so does [a restart of twelve nodes](../slow-leader-on-separate-machines.md#a-restart-of-all-twelve) | A node that has just restarted sends its pre-vote late | See [catching up](../catching-up.md) |
+| A failover at peak misses its target (4.8), and so does [a restart of twelve nodes](../slow-leader-on-separate-machines.md#a-restart-of-all-twelve) | A node that has just restarted sends its pre-vote late. The median slowest hold is 343 ms, against 289 with 0.5.0 | See [catching up](../catching-up.md) |
 | Late denials, a regression of the fix of 5.8: a client with one address and a paused learned node gets a denial after 2.4 s, where 0.5.0 took 0.3 | It waits for the handshake with each learned node | No expected failure |
 | `purge` ran for over 150 s beside a follower's stalled cache disk, as in 0.5.0 | By reading, the command's wait for that node has no end | No expected failure |
 | A cut-off node refuses recent times on an idle database, 5.10 | `AdvanceLog` has no path through the inbox | Not attempted. It has an expected failure |
