@@ -73,10 +73,10 @@ Each case is `taskset -c CORES slotdb bench onsale --json FLAGS`, with these abb
 ## Every run
 
 A line has the case, writes/s answered/offered, `h` (hold p50/p99/maximum), `f` (refused writes/unknown outcomes/failed reads, warm-up included), `g` (generator lag p99), `L` (leader changes), `v` (violations),
-the case's further keys, and `t` (seconds, checker included). The cases of a run are listed last first. `vcpu_wait_s` is how long the machine's cores together waited for the host during the run.
+the case's further keys, and `t` (seconds, checker included). The cases of a run are listed last first. `host_wait_s` is how long the machine's cores together waited for the host during the run.
 
 ```text
-# a85dfd4a, run 1: 306 s, vcpu_wait_s 27.3
+# a85dfd4a, run 1: 306 s, host_wait_s 27.3
 scr0 1966/1965 h33.3/49.7/71.3 f0/0/0 g0.797 L0 v0  t16
 dack 14967/14960 h43.5/59.5/87.1 f0/0/0 g4.75 L0 v0 52.2 t16
 dir 14928/14960 h41.7/54.5/61.4 f0/0/0 g1.52 L0 v0 35.7 t16
@@ -91,7 +91,7 @@ zonal 14959/14960 h10.9/12.9/26.1 f0/0/0 g0.438 L0 v0 0.335/3.75 t15
 brief 14966/14960 h41/53.7/64.6 f0/0/0 g0.541 L0 v0 0.337/4.61 t16
 s.4 38610/38627 h32.6/42.2/52.8 f0/0/0 g1.83 L0 v0 3.56/3.62/145/1526/[3.2,4.25,4.01]/9.36/[921,929,2028] t26
 s1 95286/95603 h165/443/908 f0/0/0 g98 L0 v0 219/91.7/535/943/[6.64,5.82,6.24]/10.6/[4323,3632,2240] t60
-# be2025d2, run 1: 329 s, vcpu_wait_s 40.6
+# be2025d2, run 1: 329 s, host_wait_s 40.6
 pause 14973/14956 h42.1/151/187 f0/0/0 g0.544 L5 v0 [187,176,167,174,171] t17
 kill 14963/14956 h42.1/117/154 f0/0/0 g0.583 L5 v0 [126,126,141,154,137] t17
 scr 2015/1988 h45.1/109/133 f0/0/4807 g12.9 L0 v0 616171 t26
@@ -103,7 +103,7 @@ zonal 14960/14960 h10.9/13.1/36.3 f0/0/0 g0.459 L0 v0 0.335/3.79 t16
 brief 14988/14960 h41/53.5/64.8 f0/0/0 g0.526 L0 v0 0.336/4.43 t16
 s.4 38654/38626 h32.5/42.1/72.3 f0/0/0 g1.82 L0 v0 3.6/3.72/146/1521/[3.25,3.94,4.18]/9.51/[1048,2383,989] t30
 s1 95543/95583 h160/385/679 f0/0/353430 g85 L0 v0 9801/74.4/483/936/[5.76,5.46,5.91]/11.5/[3662,3583,2456] t64
-# a85dfd4a, run 2: 316 s, vcpu_wait_s 16.1
+# a85dfd4a, run 2: 316 s, host_wait_s 16.1
 scr0 1968/1965 h33.4/55.6/82.2 f0/0/0 g0.693 L0 v0  t16
 dack 14999/14960 h43.6/58.9/91 f0/0/0 g4.61 L0 v0 56.8 t16
 dir 14955/14960 h41.6/55.7/67.5 f0/0/0 g1.48 L0 v0 36.3 t16
@@ -118,7 +118,7 @@ zonal 14958/14960 h10.9/13/34.4 f0/0/0 g0.447 L0 v0 0.335/3.91 t16
 brief 14970/14960 h41/54/64.1 f0/0/0 g0.511 L0 v0 0.336/4.2 t16
 s.4 38665/38627 h32.3/41.7/79.7 f0/0/0 g1.64 L0 v0 3.25/3.49/149/1532/[3.21,4.23,3.97]/9.29/[963,945,2162] t26
 s1 95583/95643 h162/404/1017 f0/0/0 g88.5 L0 v0 312/90/491/935/[6.71,6.26,5.78]/10.6/[4565,2563,3882] t59
-# be2025d2, run 2: 324 s, vcpu_wait_s 25.8
+# be2025d2, run 2: 324 s, host_wait_s 25.8
 scr0 1962/1965 h32.2/48.5/66.6 f0/0/0 g0.667 L0 v0  t16
 dack 14961/14960 h43.1/57.7/118 f0/0/0 g4.6 L0 v0 116 t16
 dir 14964/14960 h41.4/53.6/86.8 f0/0/0 g1.35 L0 v0 35.3 t16
@@ -133,7 +133,7 @@ zonal 14960/14960 h10.9/13/42.8 f0/0/0 g0.468 L0 v0 0.335/3.78 t15
 brief 14976/14960 h41/54/68.3 f0/0/0 g0.556 L0 v0 0.335/3.54 t16
 s.4 38593/38627 h33.1/42.8/117 f0/0/0 g2.02 L0 v0 3.91/3.9/147/1517/[4.31,3.25,4.06]/9.86/[1005,1055,2385] t29
 s1 95690/95585 h173/464/792 f0/0/362056 g83 L0 v0 9745/73.3/1011/906/[5.29,6.04,6.09]/11.6/[3593,2408,3734] t63
-# a85dfd4a, run 3: 307 s, vcpu_wait_s 6.3
+# a85dfd4a, run 3: 307 s, host_wait_s 6.3
 scr0 1963/1965 h32.6/51.4/63.1 f0/0/0 g0.658 L0 v0  t16
 dack 14971/14960 h43.3/57.5/105 f0/0/0 g4.49 L0 v0 91.9 t15
 dir 14965/14960 h41.5/54/61.9 f0/0/0 g1.42 L0 v0 35.6 t16
@@ -148,7 +148,7 @@ zonal 14963/14960 h10.9/12.9/17.2 f0/0/0 g0.463 L0 v0 0.335/3.88 t15
 brief 14970/14960 h40.9/53.7/65.5 f0/0/0 g0.515 L0 v0 0.337/4.85 t16
 s.4 38611/38626 h32.3/41.6/63.1 f0/0/0 g1.54 L0 v0 3.02/3.41/146/1533/[4.24,3.19,3.95]/9.28/[947,964,1988] t25
 s1 95494/95607 h180/419/1087 f0/0/0 g86 L0 v0 207/87.7/505/949/[5.72,6.34,6.74]/11/[3566,2184,4262] t60
-# be2025d2, run 3: 350 s, vcpu_wait_s 16.5
+# be2025d2, run 3: 350 s, host_wait_s 16.5
 ka12 38531/38558 h40.9/3780/4386 f455/0/0 g59.4 L1 v0 [5380] t37
 scr0 1967/1965 h33.4/50.8/69.9 f0/0/0 g0.631 L0 v0  t16
 dack 14979/14960 h42.9/58.3/93.3 f0/0/0 g4.41 L0 v0 94.2 t16
