@@ -427,10 +427,14 @@ impl ClientConnection<'_> {
             || request.consistency.get_rules().recency == Recency::Unpurged;
         if accepts_stale_state && self.unconfirmed_grant_at.is_some() {
             let cause = match self.context.serves_mirror() {
-                true => "its mirror has no entry from after the token was issued; any write to the primary ends that",
-                false => "it has not caught up with the log since it loaded the token",
+                true => format!(
+                    "its mirror has no entry from {} ms or more after the token was issued; \
+                     a write to the primary after that time ends this once the mirror has it",
+                    slotdb_format::time::MAX_CLOCK_SKEW_MS
+                ),
+                false => "it has not caught up with the log since it loaded the token".to_owned(),
             };
-            return Err(Refusal::Unavailable(cause.to_owned()).into());
+            return Err(Refusal::Unavailable(cause).into());
         }
         Ok(())
     }
