@@ -8,10 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use slotdb_format::collections::HashSet;
-use slotdb_format::ids::Position;
 use slotdb_format::log::StoredValue;
 use slotdb_format::lost_value::find_lost_reference;
-use slotdb_format::model::{Key, KeyRange, Name, Value};
+use slotdb_format::model::{Key, KeyRange, RecoverableRow, Value};
 use slotdb_format::segment::{SegmentError, SegmentName, decode_values};
 use slotdb_lsm::table::{TableCache, TableName};
 use slotdb_lsm::{ScanRequest, get_successor, scan_records};
@@ -25,14 +24,6 @@ pub struct LateCopies {
     pub(crate) segments: BTreeMap<SegmentName, Vec<(u64, Bytes)>>,
     /// The tables of a checkpoint before the loss. They have none of its markers.
     pub(crate) older_tables: HashSet<TableName>,
-}
-
-/// A row that has a marker in a checkpoint, and the value that the marker has replaced.
-pub struct RecoverableRow {
-    pub table: Name,
-    pub key: Key,
-    pub version: Position,
-    pub value: Value,
 }
 
 impl LateCopies {

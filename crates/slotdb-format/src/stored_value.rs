@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::ids::Position;
 use crate::model::Value;
 use crate::segment::ValueReference;
 use crate::time::Timestamp;
@@ -23,6 +24,15 @@ pub enum StoredValue<V = Value> {
 pub enum LoggedValue {
     Inline(Value),
     Reference(Box<ValueReference>),
+    /// Only in an [`crate::log::Effect`], from cluster version 6 on. A record has it as `Inline`.
+    Recovered(Box<RecoveredValue>),
+}
+
+/// A lost value of which a copy has appeared. Its effect is no new write: the row keeps `version`, and no watch reports it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecoveredValue {
+    pub version: Position,
+    pub value: Value,
 }
 
 /// [`Value`] or [`LoggedValue`].
@@ -50,6 +60,7 @@ impl EffectValue for LoggedValue {
         match self {
             Self::Inline(value) => Ok(value),
             Self::Reference(reference) => Err(reference),
+            Self::Recovered(recovered) => Ok(&recovered.value),
         }
     }
 }
@@ -67,6 +78,7 @@ impl LoggedValue {
         match self {
             Self::Inline(value) => Ok(value),
             Self::Reference(reference) => Err(*reference),
+            Self::Recovered(recovered) => Ok(recovered.value),
         }
     }
 }

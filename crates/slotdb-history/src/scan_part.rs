@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use slotdb_checkpoint::{BatchFilter, RetainedCheckpoint, StorageError};
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::log::{Batch, Effect, Entry, LogHead, LogPoint, StateKey};
+use slotdb_format::log::{Batch, Effect, EntriesBuilder, Entry, LogHead, LogPoint, LoggedValue, StateKey};
 use slotdb_format::model::KeyRange;
 use slotdb_lsm::get_successor;
 use slotdb_txn::{Catalog, PartialState, Snapshot};
@@ -44,7 +44,7 @@ pub(crate) struct ScanPart {
 struct Progress {
     /// The end of the log that `writes` covers.
     head: LogHead,
-    writes: BTreeMap<StateKey, (Position, Effect)>,
+    writes: BTreeMap<StateKey, (Position, Effect<LoggedValue>)>,
     byte_count: usize,
     /// Takes `writes` once they are complete.
     state: PartialState,
@@ -124,14 +124,15 @@ impl ScanPart {
 
 impl Progress {
     fn record_writes(&mut self, batch: &Batch, filter: &KeyFilter, scan: Option<&mut TableScan>, max_bytes: usize) {
-        let count_bytes = |(_, effect): &(Position, Effect)| effect.get_payload_bytes() + WRITE_OVERHEAD_BYTES;
+        let count_bytes =
+            |(_, effect): &(Position, Effect<LoggedValue>)| effect.get_payload_bytes() + WRITE_OVERHEAD_BYTES;
         for (effect_index, location) in batch.entries.get_effect_locations().iter().enumerate() {
             let key = batch.entries.get_effect_key(effect_index);
             if filter.contains_key(location.keyspace, key)
                 && scan.as_ref().is_none_or(|scan| scan.range.contains_encoded(key))
             {
                 let position = batch.first_position + u64::from(location.entry_index);
-                let write = (position, batch.entries.get_effect(effect_index).to_inline_effect());
+                let write = (position, batch.entries.get_effect(effect_index).to_effect());
                 self.byte_count += count_bytes(&write);
                 self.byte_count -= self.writes.insert(write.1.key.clone(), write).as_ref().map_or(0, count_bytes);
             }
@@ -152,15 +153,16 @@ impl Progress {
         self.byte_count > max_bytes && self.writes.len() > 1
     }
 
-    /// Each row keeps its position, which is its version.
+    /// Each row keeps its position, and so its version.
     fn move_writes_to_state(&mut self) {
-        let mut entries: BTreeMap<Position, Vec<Effect>> = BTreeMap::new();
+        let mut entries: BTreeMap<Position, Vec<Effect<LoggedValue>>> = BTreeMap::new();
         for (position, effect) in std::mem::take(&mut self.writes).into_values() {
             entries.entry(position).or_default().push(effect);
         }
         for (first_position, effects) in entries {
-            let batch =
-                Batch { first_position, time: self.head.time, entries: [Entry { origin: None, effects }].into() };
+            let mut builder = EntriesBuilder::default();
+            builder.append(&Entry { origin: None, effects });
+            let batch = Batch { first_position, time: self.head.time, entries: builder.finish() };
             self.state.apply_entries(&batch, |_, _| true);
         }
     }

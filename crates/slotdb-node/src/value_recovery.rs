@@ -1,21 +1,18 @@
-//! Writes a row again if a checkpoint has recorded its value as lost and this node still has that value.
+//! Logs the value of a row if a checkpoint has recorded it as lost and this node still has it.
 //!
-//! Invariant: the write checks the version of the marker, so it replaces no later write and revives no row.
+//! Invariant: the leader checks the version of the marker, so a recovery replaces no later write and revives no row.
 
 use std::sync::Arc;
 
 use slotdb_format::ids::{IntentId, Sequence, WriterId};
 use slotdb_format::limits::{DEFAULT_TIMEOUT, MAX_MUTATIONS, MAX_VALUE_BYTES};
-use slotdb_format::model::{
-    Check, Condition, Intent, Mutation, MutationKind, Operation, Outcome, Route, Submission, Transaction,
-};
+use slotdb_format::model::{Intent, Operation, Outcome, RecoverableRow, Route, Submission};
 use slotdb_format::stored::lease::RENEWAL_INTERVAL;
 use slotdb_format::wire::{CLIENT_PROTOCOL_VERSION, ClientRequest, ClientResponse, Hello};
 use slotdb_format::writer_day::WriterDay;
 use slotdb_net::Connection;
 use slotdb_store::{
-    LateCopies, ObjectClient, RecoverableRow, SegmentFetcher, StorageConfig, create_table_cache, read_newest,
-    read_wall_clock,
+    LateCopies, ObjectClient, SegmentFetcher, StorageConfig, create_table_cache, read_newest, read_wall_clock,
 };
 
 use crate::connections::connect_local;
@@ -53,48 +50,29 @@ async fn recover_rows(context: &Arc<Context>, copies: &LateCopies) -> Result<(),
     let record = read_newest(&client).await?.record;
     let mut rows = copies.find_rows(&record, &create_table_cache(client, &config)).await?;
     while !rows.is_empty() {
-        // A transaction scans each index of its tables once, however many markers it replaces.
         let mut byte_count = 0;
         let is_within_limit = |row: &&RecoverableRow| {
             byte_count += row.key.as_bytes().len() + row.value.as_bytes().len();
             byte_count <= MAX_VALUE_BYTES
         };
         let row_count = rows.iter().take(MAX_MUTATIONS).take_while(is_within_limit).count().max(1);
-        match submit_transaction(context, create_transaction(&rows[..row_count])).await? {
-            Outcome::Committed => {
-                tracing::warn!(row_count, "recovered values that a checkpoint had recorded as lost");
-                rows.drain(..row_count);
-            }
-            // That row has been written or deleted since the checkpoint, or has expired.
-            Outcome::Rejected(check)
-                if rows.extract_if(.., |row| row.key == check.key && row.table == check.table).count() > 0 => {}
+        match submit_operation(context, Operation::RecoverValues(rows.drain(..row_count).collect())).await? {
+            Outcome::Committed => tracing::warn!(row_count, "recovered values that a checkpoint had recorded as lost"),
             outcome => return Err(format!("the write has the outcome {outcome:?}").into()),
         }
     }
     Ok(())
 }
 
-fn create_transaction(rows: &[RecoverableRow]) -> Transaction {
-    let create_parts = |RecoverableRow { table, key, version, value }: &RecoverableRow| {
-        let check = Check::Row { table: table.clone(), key: key.clone(), condition: Condition::Version(*version) };
-        (
-            check,
-            Mutation { table: table.clone(), key: key.clone(), kind: MutationKind::Replace { value: value.clone() } },
-        )
-    };
-    let (checks, mutations) = rows.iter().map(create_parts).unzip();
-    Transaction { checks, mutations, idempotency_key: None }
-}
-
 /// Under a writer id of its own. The node resends it to each new leader until it has a verdict or a refusal.
-async fn submit_transaction(context: &Arc<Context>, transaction: Transaction) -> Result<Outcome, RecoveryError> {
+async fn submit_operation(context: &Arc<Context>, operation: Operation) -> Result<Outcome, RecoveryError> {
     let label = ClientLabel::new("value-recovery".to_owned(), Access::ADMIN.get_name());
     let mut connection = Connection::from_stream(connect_local(context, Access::ADMIN.into(), label));
     let hello = Hello { protocol_version: CLIENT_PROTOCOL_VERSION, is_peer: false, database_id: None, token: None };
     connection.send_hello(&hello).await?;
     let writer_id = WriterId::new_dated(WriterDay::from_time(read_wall_clock()), rand::random());
     let id = IntentId { writer_id, sequence: Sequence(0) };
-    let intent = Intent { id, settled_below: Sequence(0), operation: Operation::Transaction(transaction) };
+    let intent = Intent { id, settled_below: Sequence(0), operation };
     let submission = Arc::new(Submission { unfolded: Vec::new(), intent });
     connection.writer.send_message(&ClientRequest::Submit { submission, route: Route::Log }).await?;
     loop {

@@ -38,7 +38,7 @@ pub use segment_repair::SegmentRepair;
 pub use service::{CheckpointService, LogEnd};
 pub use sizes::estimate_sizes;
 pub use slotdb_checkpoint::{
-    JobCounters, JobNetwork, JobWorker, LateCopies, RecoverableRow, SegmentFetcher, StorageError, read_newest,
+    JobCounters, JobNetwork, JobWorker, LateCopies, SegmentFetcher, StorageError, read_newest,
 };
 pub use slotdb_history::{UncopiedBatches, read_complete_below};
 pub use tables::create_table_cache;

@@ -48,6 +48,9 @@ struct JsonRowWrite {
     value: Option<JsonValue>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_value_lost: bool,
+    /// The entry is no new write, but has the lost value of this one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    recovered_version: Option<Position>,
     #[serde(skip_serializing_if = "Option::is_none")]
     expires_at_ms: Option<u64>,
 }
@@ -64,7 +67,9 @@ pub(super) fn describe_entry(LogEntry { position, entry, batch, catalog }: LogEn
             origin.to_verdict(position);
         Verdict { position, outcome, results, are_results_lost, intent_id: origin.intent_id }.into()
     });
-    let rows: Vec<_> = entry.effects.iter().filter_map(|effect| describe_row_write(catalog, effect)).collect();
+    let logged = batch.batch.entries.get_entry((position.0 - batch.batch.first_position.0) as usize);
+    let effects = entry.effects.iter().zip(logged.iter_effects().map(|effect| effect.get_recovered_version()));
+    let rows = Vec::from_iter(effects.filter_map(|(effect, version)| describe_row_write(catalog, effect, version)));
     JsonEntry {
         position,
         time_ms: batch.batch.time.0,
@@ -75,7 +80,7 @@ pub(super) fn describe_entry(LogEntry { position, entry, batch, catalog }: LogEn
     }
 }
 
-fn describe_row_write(catalog: &Catalog, effect: &Effect) -> Option<JsonRowWrite> {
+fn describe_row_write(catalog: &Catalog, effect: &Effect, recovered_version: Option<Position>) -> Option<JsonRowWrite> {
     let table = catalog.get_table_name(effect.key.keyspace)?.clone();
     let (mut value, expires_at) = match effect.value.clone() {
         Some(StoredValue::Live { value, expires_at }) => (Some(JsonValue(value)), expires_at),
@@ -83,7 +88,14 @@ fn describe_row_write(catalog: &Catalog, effect: &Effect) -> Option<JsonRowWrite
     };
     let is_value_lost = value.take_if(|value| is_lost_value(&value.0)).is_some();
     let key = JsonKey(Key::from_encoded(effect.key.key.clone()));
-    Some(JsonRowWrite { table, key, value, is_value_lost, expires_at_ms: expires_at.map(|time| time.0) })
+    Some(JsonRowWrite {
+        table,
+        key,
+        value,
+        is_value_lost,
+        recovered_version,
+        expires_at_ms: expires_at.map(|time| time.0),
+    })
 }
 
 pub(super) fn format_entry(entry: &JsonEntry) -> String {
@@ -96,6 +108,9 @@ pub(super) fn format_entry(entry: &JsonEntry) -> String {
         let absence = if row.is_value_lost { "value lost" } else { "deleted" };
         let value = row.value.as_ref().map_or(absence.to_owned(), |value| format_value(&value.0));
         let _ = write!(text, "\n\t{}\t{}\t{value}", escape_controls(&row.table), format_key(&row.key));
+        if let Some(version) = row.recovered_version {
+            let _ = write!(text, "\trecovered from position {version}");
+        }
     }
     text
 }

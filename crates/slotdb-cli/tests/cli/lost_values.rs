@@ -75,23 +75,29 @@ fn known_issue_late_copy_of_a_lost_segment_repairs_the_history() {
     run_client(&successor, &["get", "orders", "1", "--at-position", &position.to_string()]);
 }
 
-/// The recovery is an ordinary write, which a watch cannot tell from a client's.
 #[test]
-#[should_panic(expected = "the watch repeats the put of the recovered row")]
-fn known_issue_recovery_of_a_lost_value_does_not_repeat_its_put_in_a_watch() {
+fn recovery_of_a_lost_value_keeps_its_version_and_does_not_repeat_its_put_in_a_watch() {
     let value = json!("x".repeat(256));
     let (store, [writer, successor], position) =
         pause_writer_of_lost_segment(false, |writer| put_row(writer, &["orders", "1", &value.to_string()]));
     store.wait_for_checkpoint(&position);
-    writer.send_signal(Signal::CONT);
-    wait_until("the writer has recovered the row", || successor.run_client(&["scan", "orders"]).exit_code == Some(0));
-    // This put ends the watch if the recovery delivers nothing.
-    put_row(&successor, &["orders", "2", "20"]);
-    let change_sets = run_client(&successor, &["watch", "orders", "--after", &position.to_string(), "--limit", "1"]);
-    let changes = &change_sets[0]["changes"];
-    let repeated_put = json!([{"op": "put", "key": [1], "value": value}]);
-    assert_ne!(*changes, repeated_put, "the watch repeats the put of the recovered row");
-    assert_eq!(*changes, json!([{"op": "put", "key": [2], "value": 20}]));
+    let after = position.to_string();
+    let read_first_change_set =
+        || run_client(&successor, &["watch", "orders", "--after", &after, "--limit", "1"]).remove(0);
+    let change_sets = std::thread::scope(|scope| {
+        let pushed = scope.spawn(read_first_change_set);
+        writer.send_signal(Signal::CONT);
+        wait_until("the row is recovered", || successor.run_client(&["scan", "orders"]).exit_code == Some(0));
+        // This put ends the watches if the recovery delivers nothing.
+        store.wait_for_checkpoint(&put_row(&successor, &["orders", "2", "20"]));
+        [pushed.join().unwrap(), read_first_change_set()]
+    });
+    for change_set in change_sets {
+        assert_eq!(change_set["changes"], json!([{"op": "put", "key": [2], "value": 20}]));
+    }
+    assert_eq!(run_client(&successor, &["get", "orders", "1"])[0]["version"], position);
+    let log = store.run_command(LIVE, &["log"]).expect_exit_code(0).stdout;
+    assert!(log.contains(&format!("recovered from position {position}")), "{log}");
 }
 
 #[test]

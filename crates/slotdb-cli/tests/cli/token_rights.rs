@@ -239,6 +239,12 @@ async fn every_kind_of_token_is_permitted_exactly_its_operations() {
         Operation::DropTable { name: "new".into() },
         Operation::SetRetention { history_ms: None, idempotency_key_ms: None },
         Operation::RetireWriters { first_day: WriterDay(1) },
+        Operation::RecoverValues(vec![slotdb::model::RecoverableRow {
+            table: "own".into(),
+            key: 1.into(),
+            version: Position(1),
+            value: vec![1].into(),
+        }]),
         Operation::Purge { position: Some(Position(1)) },
         Operation::ForcePurge { position: Some(Position(1)) },
     ];

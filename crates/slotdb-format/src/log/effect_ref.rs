@@ -11,6 +11,7 @@ use crate::ids::{KeyspaceId, Position};
 use crate::lost_value::is_lost_text;
 use crate::model::Value;
 use crate::segment::ValueReference;
+use crate::stored_value::RecoveredValue;
 use crate::time::Timestamp;
 
 /// Shorter keys and values are copied out of a batch, so that holding one does not retain the whole batch.
@@ -53,6 +54,13 @@ pub(super) enum ValueRef<'a> {
     Bytes(#[serde(serialize_with = "serialize_slice")] &'a [u8]),
     /// An encoded [`ValueReference`]. Its length precedes it, so that reading an effect does not decode it.
     Reference(#[serde(serialize_with = "serialize_slice")] &'a [u8]),
+    /// A [`RecoveredValue`].
+    Recovered {
+        version: Position,
+        is_json: bool,
+        #[serde(serialize_with = "serialize_slice")]
+        bytes: &'a [u8],
+    },
 }
 
 fn serialize_slice<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -76,7 +84,11 @@ impl<'a> EffectRef<'a> {
     pub fn get_payload_bytes(&self) -> usize {
         match self.value {
             Some(StoredValueRef::Live {
-                value: ValueRef::Json(bytes) | ValueRef::Bytes(bytes) | ValueRef::Reference(bytes),
+                value:
+                    ValueRef::Json(bytes)
+                    | ValueRef::Bytes(bytes)
+                    | ValueRef::Reference(bytes)
+                    | ValueRef::Recovered { bytes, .. },
                 ..
             }) => self.key.len() + bytes.len(),
             Some(StoredValueRef::Tombstone) | None => self.key.len(),
@@ -91,6 +103,21 @@ impl<'a> EffectRef<'a> {
     /// Whether the value is the marker of a lost one.
     pub fn is_lost(&self) -> bool {
         matches!(self.value, Some(StoredValueRef::Live { value: ValueRef::Json(text), .. }) if is_lost_text(text))
+    }
+
+    /// The version that the row keeps, if the effect has a [`RecoveredValue`].
+    #[inline]
+    pub fn get_recovered_version(&self) -> Option<Position> {
+        match self.value {
+            Some(StoredValueRef::Live { value: ValueRef::Recovered { version, .. }, .. }) => Some(version),
+            _ => None,
+        }
+    }
+
+    /// The version of the row after this effect of the entry at `position`.
+    #[inline]
+    pub fn get_version(&self, position: Position) -> Position {
+        self.get_recovered_version().unwrap_or(position)
     }
 
     #[inline]
@@ -120,6 +147,13 @@ impl<'a> EffectRef<'a> {
             Some(StoredValueRef::Live { value: ValueRef::Reference(bytes), expires_at }) => {
                 Err(ReferencedRecord { version, expires_at, reference: decode_reference(bytes) })
             }
+            Some(StoredValueRef::Live { value: ValueRef::Recovered { version, is_json, bytes }, expires_at }) => {
+                let value = BorrowedBytes(bytes);
+                Ok(match is_json {
+                    true => RecordRef::Json { value, version, expires_at },
+                    false => RecordRef::Bytes { value, version, expires_at },
+                })
+            }
             Some(StoredValueRef::Tombstone) => Ok(RecordRef::Tombstone { version }),
             None => Ok(RecordRef::Removed),
         }
@@ -127,13 +161,14 @@ impl<'a> EffectRef<'a> {
 
     /// `None` for a removal. `owner` is as in [`Self::to_value`].
     pub fn to_record(&self, version: Position, owner: Option<&Bytes>) -> Option<Record<LoggedValue>> {
-        self.to_value(owner).map(|value| Record { version, value })
+        self.to_value(owner).map(|value| Record { version: self.get_version(version), value })
     }
 
     /// As [`Self::to_record`], but a value of any size shares `owner`.
     #[inline]
     pub fn to_shared_record(&self, version: Position, owner: &Bytes) -> Option<Record<LoggedValue>> {
-        self.convert_value(|bytes| owner.slice_ref(bytes)).map(|value| Record { version, value })
+        self.convert_value(|bytes| owner.slice_ref(bytes))
+            .map(|value| Record { version: self.get_version(version), value })
     }
 
     /// `None` for a removal. A large value shares `owner`, the buffer that `self` borrows from. Any other is copied.
@@ -148,8 +183,12 @@ impl<'a> EffectRef<'a> {
     fn convert_value(&self, to_bytes: impl FnOnce(&[u8]) -> Bytes) -> Option<StoredValue<LoggedValue>> {
         let StoredValueRef::Live { value, expires_at } = self.value? else { return Some(StoredValue::Tombstone) };
         let value = match value {
-            ValueRef::Json(bytes) => Value::Json(to_bytes(bytes)).into(),
-            ValueRef::Bytes(bytes) => Value::Bytes(to_bytes(bytes)).into(),
+            ValueRef::Json(bytes) | ValueRef::Recovered { is_json: true, bytes, .. } => {
+                Value::Json(to_bytes(bytes)).into()
+            }
+            ValueRef::Bytes(bytes) | ValueRef::Recovered { is_json: false, bytes, .. } => {
+                Value::Bytes(to_bytes(bytes)).into()
+            }
             ValueRef::Reference(bytes) => LoggedValue::Reference(decode_reference(bytes).into()),
         };
         Some(StoredValue::Live { value, expires_at })
@@ -161,7 +200,13 @@ impl<'a> EffectRef<'a> {
 
     /// Copies the key and the value.
     pub fn to_effect(&self) -> Effect<LoggedValue> {
-        Effect { key: self.to_state_key(), value: self.to_value(None) }
+        let add_version = |value| match (value, self.get_recovered_version()) {
+            (LoggedValue::Inline(value), Some(version)) => {
+                LoggedValue::Recovered(RecoveredValue { version, value }.into())
+            }
+            (value, _) => value,
+        };
+        Effect { key: self.to_state_key(), value: self.to_value(None).map(|stored| stored.map_value(add_version)) }
     }
 
     /// As [`Self::to_effect`], for a reserved keyspace or an inlined batch. Panics on a reference.
@@ -187,6 +232,11 @@ impl Serialize for LoggedValue {
             Self::Reference(reference) => {
                 encode_reference(reference, &mut [0; MAX_ENCODED_REFERENCE_BYTES]).serialize(serializer)
             }
+            Self::Recovered(recovered) => {
+                let RecoveredValue { version, ref value } = **recovered;
+                let is_json = matches!(value, Value::Json(_));
+                ValueRef::Recovered { version, is_json, bytes: value.as_bytes() }.serialize(serializer)
+            }
         }
     }
 }
@@ -201,4 +251,20 @@ pub(super) fn encode_reference<'a>(
 
 fn decode_reference(bytes: &[u8]) -> ValueReference {
     decode_value(bytes).expect("a batch is validated when it is decoded")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::encode_value;
+
+    #[test]
+    fn recovered_value_has_the_stored_encoding_of_format_6_and_its_own_version() {
+        let bytes = [16, 1, b'k', 1, 0, 3, 7, 1, 2, b'{', b'}', 1, 9];
+        let effect = EffectRef::decode(&bytes);
+        let value = StoredValue::Live { value: Value::Json("{}".into()).into(), expires_at: Some(Timestamp(9)) };
+        assert_eq!(effect.to_record(Position(20), None), Some(Record { version: Position(7), value }));
+        assert_eq!(effect.get_header(Position(20)).map(|header| header.version), Some(Position(7)));
+        assert_eq!(encode_value(&effect.to_effect()), bytes);
+    }
 }

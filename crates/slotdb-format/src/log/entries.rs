@@ -476,7 +476,9 @@ mod tests {
             *index.get_mut(&mut bytes) = byte;
             bytes.resize(bytes.len().saturating_add_signed(length_change), 0);
             let expected = crate::codec::decode_value::<Vec<Entry>>(&bytes).ok();
-            let entries = Entries::decode(bytes.into()).ok();
+            // The owned form has neither a reference nor a recovered value.
+            let has_no_recovery = |entries: &Entries| entries.iter().flat_map(|entry| entry.iter_effects()).all(|effect| effect.get_recovered_version().is_none());
+            let entries = Entries::decode(bytes.into()).ok().filter(has_no_recovery);
             let to_owned = |entries: Entries| entries.iter().map(|entry| entry.to_entry().into_inline().ok()).collect();
             prop_assert_eq!(entries.and_then(to_owned), expected);
         }

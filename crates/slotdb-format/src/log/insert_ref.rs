@@ -28,7 +28,7 @@ impl<'a> InsertRef<'a> {
     #[inline]
     pub(crate) fn decode(submission: &'a [u8]) -> Option<Self> {
         let (insert, remaining) = take_value::<Self>(submission).ok()?;
-        let has_value = !matches!(insert.value, ValueRef::Reference(_));
+        let has_value = matches!(insert.value, ValueRef::Json(_) | ValueRef::Bytes(_));
         (insert.unfolded_count == 0 && !insert.table.is_empty() && has_value && remaining.is_empty()).then_some(insert)
     }
 }

@@ -31,4 +31,4 @@ pub use slot::{DatabaseSeal, EpochHeader, Slot};
 pub use slot_codec::FENCE_OBJECT;
 pub use zonal::{ZonalBucketId, ZonalQuorum};
 
-pub use crate::stored_value::{EffectValue, LoggedValue, StoredValue};
+pub use crate::stored_value::{EffectValue, LoggedValue, RecoveredValue, StoredValue};

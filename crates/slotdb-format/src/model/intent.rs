@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Insert, MutationKind, Name, Transaction};
+use super::{Insert, Key, MutationKind, Name, Transaction, Value};
 use crate::ids::{IntentId, Position, Sequence};
 use crate::writer_day::WriterDay;
 
@@ -104,6 +104,18 @@ pub enum Operation {
     /// An `Insert` with an idempotency key, from cluster version 6 on. It has the form of one `Create`, which is what
     /// earlier versions send in its place, so a repeat across the raise gets the first verdict.
     KeyedInsert(Transaction),
+    /// Gives rows their lost values back, from cluster version 6 on. It omits those that no longer have their `version`.
+    /// Only a node sends it, since nothing but the checksum of its copy shows that a value matches the row's index entries.
+    RecoverValues(Vec<RecoverableRow>),
+}
+
+/// A row that has a marker in a checkpoint, and the value that the marker has replaced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoverableRow {
+    pub table: Name,
+    pub key: Key,
+    pub version: Position,
+    pub value: Value,
 }
 
 impl Operation {

@@ -29,7 +29,7 @@ pub use error::InvalidInput;
 pub use index_entry::encode_entry_value;
 pub use index_key::{encode_document_entry_key, encode_entry_key};
 pub use insert::Insert;
-pub use intent::{Intent, Operation, Route, Submission, TableOptions};
+pub use intent::{Intent, Operation, RecoverableRow, Route, Submission, TableOptions};
 pub use key::split_parts;
 pub use key::{Key, KeyPart, KeyPartRef, KeyRange};
 pub use mirror::{MirrorMode, MirrorSetting, MirrorStatus, PrimaryStatus};

@@ -61,6 +61,11 @@ impl Operation {
                 transaction.validate()
             }
             Self::Insert(insert) => insert.validate(),
+            Self::RecoverValues(rows) => {
+                validate_count("the number of recovered rows", rows.len(), 1, MAX_MUTATIONS)?;
+                validate_count("the size of the recovered rows in bytes", get_encoded_size(rows), 0, MAX_INTENT_BYTES)?;
+                rows.iter().try_for_each(|row| validate_row_key(&row.table, &row.key).and(row.value.validate()))
+            }
             Self::CreateTable { name, .. } | Self::DropTable { name } => validate_table_name(name),
             Self::DropIndex { table, name } => validate_table_name(table).and(validate_index_name(name)),
             Self::CreateIndex { table, name, paths, .. } | Self::CreatePinnedIndex { table, name, paths, .. } => {

@@ -185,6 +185,7 @@ impl Access {
             | Operation::DropIndex { .. } => self.check_level(Permission::Admin, "schema changes"),
             Operation::SetMirror { .. } => self.check_level(Permission::Admin, "changes of the mirror"),
             Operation::Purge { .. } | Operation::ForcePurge { .. } => self.check_level(Permission::Admin, "purges"),
+            Operation::RecoverValues(_) => self.check_level(Permission::Admin, "recovering lost values"),
             Operation::RetireWriters { .. } => self.check_level(Permission::Admin, "retiring writers"),
             Operation::SetRetention { .. } => self.check_level(Permission::Admin, "retention changes"),
         }

@@ -215,6 +215,9 @@ impl<'a> Collector<'a> {
                 Some(StoredValue::Tombstone) | None => (!has_expired).then_some(TableChangeKind::Delete),
             };
             let last_write = self.last_writes.as_mut().map(|writes| writes.insert(row_key, (position, effect)));
+            if effect.get_recovered_version().is_some() {
+                continue;
+            }
             let kinds = has_expired.then_some(TableChangeKind::Expire).into_iter().chain(kind);
             for (kind_index, kind) in kinds.enumerate() {
                 if skipped_count > 0 {

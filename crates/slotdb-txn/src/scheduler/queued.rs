@@ -143,6 +143,7 @@ fn count_keys(submission: &Submission) -> usize {
             Operation::Transaction(transaction)
             | Operation::Attempt(transaction)
             | Operation::KeyedInsert(transaction) => transaction.checks.len() + transaction.mutations.len(),
+            Operation::RecoverValues(rows) => rows.len(),
             _ => 1,
         }
 }

@@ -442,6 +442,10 @@ fn evaluate_intent(view: &mut View<'_, '_>, intent: &Intent) -> Result<Decision,
         Operation::Attempt(transaction) => idempotency::evaluate_attempt(view, transaction),
         Operation::KeyedInsert(transaction) => idempotency::evaluate_keyed_insert(view, intent.id, transaction),
         Operation::Insert(insert) => insert::evaluate_insert(view, intent.id, insert),
+        Operation::RecoverValues(rows) => {
+            let result = lost_rows::recover_values(view, rows);
+            Decision::from_transaction(result.map(|effects| Commit { effects, results: Vec::new() }))
+        }
         Operation::CreateTable { name, options } => Decision::from_result(schema::create_table(view, name, *options)),
         Operation::CreateIndex { table, name, paths, is_unique } => {
             Decision::from_result(schema::create_index(view, table, None, name, paths, *is_unique, &[]))

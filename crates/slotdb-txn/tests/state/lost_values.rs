@@ -196,3 +196,85 @@ fn an_index_build_fails_until_the_row_is_deleted() {
     database.finish_background_work();
     assert_eq!(database.scan_keys("seats", Some("n"), KeyRange::all()), [1, 3].map(Key::from));
 }
+
+/// Row 2 with its value, at the version that it has in `database`.
+fn create_recovery(database: &TestDatabase) -> (Position, Operation) {
+    let batch = database.committed.iter().find(|batch| batch.entries.has_references()).unwrap();
+    let (version, value) = (batch.get_last_position(), create_json(&create_text(2)));
+    (version, Operation::RecoverValues(vec![RecoverableRow { table: "seats".into(), key: 2.into(), version, value }]))
+}
+
+#[test]
+fn a_recovered_row_keeps_its_version_its_expiry_and_its_index_entries() {
+    let mut database = create_marked_database(true);
+    let (version, recovery) = create_recovery(&database);
+    let create_check = || create_transaction(vec![check_seat(2, Condition::Version(version))], []);
+    // The next leader inherits the recovery, and decides a check before it has committed.
+    database.submit(recovery.clone());
+    database.close_batch();
+    database.sequencer = slotdb_txn::Sequencer::new(&database.state);
+    database.sequencer.inherit_batch(&database.uncommitted[0]);
+    database.commit(create_check());
+    for _ in 0..2 {
+        let row = database.get_row("seats", 2).unwrap();
+        assert_eq!((row.version, row.value), (version, create_json(&create_text(2))));
+        database.commit(create_check());
+        assert_indexed_keys(&mut database, &[1, 2, 3]);
+        // A second node with a copy repeats it.
+        database.commit(recovery.clone());
+    }
+    database.time.0 += TTL_MS;
+    database.finish_background_work();
+    assert_indexed_keys(&mut database, &[1, 3]);
+}
+
+#[test]
+fn a_recovery_changes_no_row_that_was_written_or_deleted_or_that_has_its_value() {
+    for mutation in [put_seat(2, &create_text(9)), mutate_seat(2, MutationKind::Delete)] {
+        let mut database = create_marked_database(true);
+        let (_, stale_recovery) = create_recovery(&database);
+        let version = database.commit(write_rows([mutation]));
+        let row = RecoverableRow { table: "seats".into(), key: 2.into(), version, value: create_json(&create_text(2)) };
+        let expected = database.get_row("seats", 2);
+        for recovery in [stale_recovery, Operation::RecoverValues(vec![row])] {
+            database.commit(recovery);
+            assert_eq!(database.get_row("seats", 2), expected);
+        }
+    }
+}
+
+#[test]
+fn a_watch_omits_a_recovery_and_shows_its_value_as_the_next_previous_row() {
+    let mut database = create_marked_database(false);
+    let (version, recovery) = create_recovery(&database);
+    let first_position = database.commit(write_rows([put_seat(4, "{}")]));
+    database.commit(recovery);
+    let last_position = database.commit(write_rows([put_seat(2, "[]")]));
+    let ranges = vec![("seats".into(), KeyRange::all())];
+    let watch = WatchQuery { ranges, after: version, skipped_count: 0, include_previous: true, fields: None };
+    let snapshot = database.state.get_snapshot();
+    let mut page = snapshot.collect_changes(&Query::Watch(watch), &database.committed).unwrap();
+    block_on(page.load_previous(&snapshot, &mut |_| true)).unwrap();
+    let QueryResult::Watch { change_sets, .. } = page.into_response().unwrap().result else { panic!("not a watch") };
+    assert_eq!(Vec::from_iter(change_sets.iter().map(|set| set.position)), [first_position, last_position]);
+    let previous = change_sets[1].changes[0].previous.clone().unwrap();
+    assert_eq!((previous.version, previous.value), (version, create_json(&create_text(2))));
+}
+
+/// A recovery has no index entries, so a build that has read the marker must not take it for a later write of the row.
+#[test]
+fn an_index_build_beside_a_recovery_fails_or_has_the_row() {
+    for step_count in 0..4 {
+        let mut database = create_marked_database(false);
+        let (_, recovery) = create_recovery(&database);
+        database.commit(write_rows((4..1000).map(|key| put_seat(key, &create_text(key)))));
+        database.commit(create_index("seats", "n", false));
+        (0..step_count).for_each(|_| database.run_background_step());
+        database.submit(recovery);
+        database.finish_background_work();
+        match scan_all_pages(&database.state.get_snapshot(), create_scan("seats", Some("n"), KeyRange::all()), &[]) {
+            Ok(rows) => assert_eq!(rows.len(), 999),
+            Err(error) => assert!(error.to_string().contains("the values of some rows are lost"), "{error}"),
+        }
+    }
+}

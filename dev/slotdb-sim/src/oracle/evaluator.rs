@@ -55,6 +55,7 @@ impl Evaluator {
             Operation::DropTable { name } => self.drop_table(name),
             Operation::DropIndex { table, name } => self.drop_index(table, name),
             Operation::KeyedInsert(_) => unreachable!("only the HTTP server sends it"),
+            Operation::RecoverValues(_) => unreachable!("only the Tokio driver sends it"),
             Operation::CreatePinnedIndex { .. } => unreachable!("the workload pins no index"),
             Operation::CreateIndex { table, name, paths, is_unique } => {
                 let index = Index { path: paths[0].clone(), is_unique: *is_unique, included_paths: Vec::new() };

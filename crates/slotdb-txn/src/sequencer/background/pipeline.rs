@@ -170,7 +170,7 @@ impl RetainedLayers {
 }
 
 impl LaterWrites<'_> {
-    /// The newest record of `key` if it was written or removed after `self.position`.
+    /// The newest record of `key` if it was written or removed after `self.position`. The recovery of a value is no write.
     ///
     /// A removal has no version, so one from earlier in the same layer is returned too. The key was
     /// then absent at `self.position`, and still is.
@@ -178,12 +178,13 @@ impl LaterWrites<'_> {
         if is_planted(PlantedBug::IgnoreLaterWrites) {
             return None;
         }
-        if let Some(write) = self.overlay.get(key.keyspace, &key.key) {
-            return (write.position > self.position).then(|| write.to_record());
-        }
-        let hash = KeyHash::new(key.keyspace, &key.key);
-        let record =
-            self.retained.layers.iter().rev().find_map(|layer| layer.get(key, hash, self.retained.position))?;
+        let record = match self.overlay.get(key.keyspace, &key.key) {
+            Some(write) => (write.position > self.position).then(|| write.to_record())?,
+            None => {
+                let hash = KeyHash::new(key.keyspace, &key.key);
+                self.retained.layers.iter().rev().find_map(|layer| layer.get(key, hash, self.retained.position))?
+            }
+        };
         record.as_ref().is_none_or(|record| record.version > self.position).then_some(record)
     }
 }

@@ -99,7 +99,7 @@ impl Overlay {
         let first_index = self.get_open_effect_count();
         for (effect_number, effect) in (self.entries.get_end().effect_number..).zip(&entry.effects) {
             if let Some(value) = effect.value.as_ref().filter(|value| value.get_value_bytes() >= MIN_LARGE_VALUE_BYTES)
-                && value.get_reference().is_none()
+                && matches!(value, StoredValue::Live { value: LoggedValue::Inline(_), .. })
             {
                 self.entries.large_values.insert(effect_number, value.clone());
             }
@@ -319,7 +319,7 @@ impl Write<'_> {
 
     pub fn to_record(&self) -> Option<Record<LoggedValue>> {
         let value = self.large_value.cloned().or_else(|| self.effect.to_value(None))?;
-        Some(Record { version: self.position, value })
+        Some(Record { version: self.effect.get_version(self.position), value })
     }
 }
 
