@@ -32,6 +32,7 @@ mod retained;
 mod retained_tables;
 mod retention;
 mod segment_fetcher;
+mod segment_overwrite;
 
 pub use archive::{
     ARCHIVE_DIRECTORY, Archive, ArchiveConfig, ArchiveName, ArchiveReader, ArchiveScan, ArchiveWriter, BatchFilter,
@@ -56,4 +57,5 @@ pub use retained::{
 pub use retained_tables::RetainedTables;
 pub use retention::Retention;
 pub use segment_fetcher::{CopySearch, SegmentFetcher, SegmentPeers};
+pub use segment_overwrite::overwrite_segment;
 pub use slotdb_lsm::table::{TABLE_DIRECTORY, TableName};

@@ -6,9 +6,10 @@ use futures::future::BoxFuture;
 use slotdb_checkpoint::{ArchiveStore, CheckpointBucket, StorageError};
 use slotdb_format::store::{ObjectName, StoreResponse, StoredObject};
 use slotdb_format::time::Instant;
+use slotdb_lsm::table::TableStore;
 
 /// A bucket, and the clock that times its requests.
-pub trait HistoryBucket: CheckpointBucket + ArchiveStore + Clone + 'static {
+pub trait HistoryBucket: CheckpointBucket + ArchiveStore + TableStore + Clone + 'static {
     /// [`CheckpointBucket::get_object`] as a future that can outlive the read that started it.
     fn start_get(&self, path: String) -> BoxFuture<'static, Result<Option<StoredObject>, StorageError>>;
 

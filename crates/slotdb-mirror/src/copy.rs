@@ -18,9 +18,7 @@ use futures::future::OptionFuture;
 use futures::task::SpawnExt;
 use futures::{SinkExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use slotdb_checkpoint::{
-    REPAIR_REQUEST_PATH, SEGMENT_LOSS_TIMEOUT, SegmentFetcher, StorageError, ValueLoss, read_floor,
-};
+use slotdb_checkpoint::{SEGMENT_LOSS_TIMEOUT, SegmentFetcher, StorageError, ValueLoss, read_floor};
 use slotdb_format::ids::{DatabaseId, NodeId, Position};
 use slotdb_format::log::{EpochMode, LogCursor, LogHead, SealedBatch};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
@@ -34,7 +32,7 @@ use slotdb_lsm::segments::SegmentReader;
 
 use crate::epoch::{MirrorBucket, MirrorEpoch, TakeoverResult, read_log};
 use crate::identity::read_mirror_checkpoint;
-use crate::repair::MirrorTail;
+use crate::repair::{MirrorTail, REPAIR_POLL_INTERVAL};
 use crate::source::{BatchQueue, BatchSource, inline_values};
 use crate::witness::read_witness;
 
@@ -51,8 +49,6 @@ const SYNCHRONOUS_SLOT_COUNT: u32 = 50;
 const SYNCHRONOUS_WINDOW: u32 = 64;
 /// Its slots repeat unconfirmed batches up to this rate of bytes, all of which cross regions.
 const SYNCHRONOUS_BYTES_PER_SECOND: u64 = 150_000_000;
-/// Each answer to a request for a repair counts towards the mirror's [`SEGMENT_LOSS_TIMEOUT`].
-const REPAIR_POLLS_PER_LOSS_TIMEOUT: u32 = 9;
 const MIRROR_LOSS_ERROR: &str = "the mirror's bucket has lost values that this database may still have, so a promotion \
     would lose them; remove the mirror and add it again";
 
@@ -288,26 +284,17 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
     async fn follow_repair_requests(&self) {
         loop {
             let known_position = self.progress.lock().checkpoint_position;
-            self.task.mirror.start_timer(SEGMENT_LOSS_TIMEOUT / REPAIR_POLLS_PER_LOSS_TIMEOUT).await;
+            self.task.mirror.start_timer(REPAIR_POLL_INTERVAL).await;
             let MirrorProgress { cursor, checkpoint_position, .. } = self.progress.lock().clone();
             let end = cursor.map(|cursor| cursor.head.position).filter(|end| *end > checkpoint_position);
-            if let Some(end) = end.filter(|_| checkpoint_position == known_position)
-                && let Err(error) = self.answer_repair_request(end).await
+            let tail = MirrorTail { mirror: &self.task.mirror, mirror_id: self.task.mirror_id, end };
+            if end.is_some()
+                && checkpoint_position == known_position
+                && let Err(error) = tail.answer_repair_request(async { Ok(self.task.primary.clone()) }).await
             {
                 tracing::debug!(%error, "cannot repair the segments of the mirror");
             }
         }
-    }
-
-    /// The deletion of the request tells the mirror that this primary cannot repair what is still unreadable.
-    async fn answer_repair_request(&self, end: Position) -> Result<(), StorageError> {
-        let CopyTask { primary, mirror, mirror_id, .. } = &self.task;
-        if mirror.get_object(REPAIR_REQUEST_PATH).await?.is_none() {
-            return Ok(());
-        }
-        let tail = MirrorTail { mirror, mirror_id: *mirror_id, end: Some(end) };
-        tail.replace_segments(primary, &tail.find_unreadable_segments().await?).await?;
-        mirror.delete_objects(vec![REPAIR_REQUEST_PATH.to_owned()]).await
     }
 
     /// A failure shows in the copy or in the reads of the witness.

@@ -19,7 +19,7 @@ pub use fence::{OldPrimary, StoppedPrimary, is_log_growing};
 pub use history::{create_seed_cursor, draw_start_position, get_first_slot, restart_history};
 pub use identity::{read_mirror_checkpoint, require_location};
 pub use promotion::{Promoter, Promotion, find_promotion};
-pub use repair::MirrorTail;
+pub use repair::{MirrorTail, REPAIR_POLL_INTERVAL};
 pub use reservation::{RESERVATION, check_reservation, create_reservation};
 pub use source::BatchQueue;
 pub use witness::{check_witness, detach_mirror, read_witness, read_witness_with_fork, revoke_settings};

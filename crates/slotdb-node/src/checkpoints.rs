@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use slotdb_cluster::Input;
 use slotdb_format::ids::{ConnectionId, RequestId};
+use slotdb_format::log::EpochMode;
 use slotdb_format::model::{Query, ReadRequest};
 use slotdb_format::wire::EncodedResponse;
 use slotdb_store::{CheckpointService, LogEnd, ObjectClient};
@@ -14,6 +15,7 @@ use crate::NodeError;
 use crate::context::Context;
 use crate::inputs::Event;
 use crate::jobs::PeerJobNetwork;
+use crate::promotion_repair::{repair_mirror_of_sealed_database, repair_own_bucket};
 use crate::reads::run_history_read;
 use crate::shared_cache::PeerCacheNetwork;
 
@@ -61,6 +63,10 @@ impl Checkpoints {
             object_client: client,
             runtime: context.runtimes.background.clone(),
         }));
+        if checkpoint.cursor.get_role().mode == EpochMode::Copy {
+            context.spawn_task(&context.runtimes.background, repair_own_bucket(context.clone()));
+        }
+        context.spawn_task(&context.runtimes.background, repair_mirror_of_sealed_database(context.clone()));
         Ok((Self { service, context: context.clone() }, checkpoint))
     }
 

@@ -24,6 +24,7 @@ mod mirror;
 mod mirror_client;
 mod options;
 mod peer_requests;
+mod promotion_repair;
 mod reactor;
 mod read_executor;
 mod reads;

@@ -135,7 +135,7 @@ impl MirrorTasks {
     }
 }
 
-fn get_client(context: &Context, setting: MirrorSetting) -> Arc<MirrorClient> {
+pub(crate) fn get_client(context: &Context, setting: MirrorSetting) -> Arc<MirrorClient> {
     let mut client = context.mirror_client.lock();
     client.take_if(|client| client.get_mirror_id() != setting.mirror_id);
     let create_client = || {
@@ -153,7 +153,7 @@ async fn repair_mirror(mirror: Arc<MirrorClient>, segments: Arc<SegmentFetcher>)
     }
     if let Ok(opened) = mirror.open_for_writes(WitnessLocation::Mirror).await {
         let (client, mirror_id) = (opened.client.clone(), Some(mirror.get_mirror_id()));
-        SegmentRepair { client, segments, mirror_id }.run_rounds(|| false).await
+        SegmentRepair::new(client, segments, mirror_id).run_rounds(|| false).await
     }
 }
 

@@ -54,7 +54,7 @@ impl Segments {
         if self.threads.is_none() {
             let (context, segments) = (self.context.clone(), self.fetcher.clone());
             let repair = async move {
-                SegmentRepair { client: ObjectClient::from_bucket(&context.options.bucket), segments, mirror_id: None }
+                SegmentRepair::new(ObjectClient::from_bucket(&context.options.bucket), segments, None)
                     .run_rounds(|| context.identity.seal.get().is_some())
                     .await
             };

@@ -2,20 +2,24 @@
 //! of a mirror, and of a sealed database.
 //!
 //! A name has one content, and a PUT may land at any time, so a repair changes no value.
+//! It stores no segment that was written before a purge whose collection has started.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use slotdb_checkpoint::{CheckpointBucket, SEGMENT_LOSS_TIMEOUT, SegmentFetcher, StorageError, read_newest};
+use slotdb_checkpoint::{
+    CheckpointBucket, SEGMENT_LOSS_TIMEOUT, SegmentFetcher, StorageError, overwrite_segment, read_newest,
+};
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::log::EpochMode;
 use slotdb_format::segment::{SEGMENT_DIRECTORY, SegmentName};
-use slotdb_format::store::PutCondition;
 use slotdb_format::time::Timestamp;
 
-use crate::ObjectClient;
+use crate::{ObjectClient, read_monotonic_clock};
 
 const ROUNDS_PER_LOSS_TIMEOUT: usize = 9;
 /// The bucket is listed once in this many rounds without a new checkpoint, so that a working database makes no listing.
@@ -23,14 +27,20 @@ const ROUNDS_PER_LISTING: usize = 3;
 const MAX_CONCURRENT_REQUESTS: usize = 32;
 
 pub struct SegmentRepair {
-    pub client: ObjectClient,
+    client: ObjectClient,
     /// Has the segments that this node has written to the bucket of `client`.
-    pub segments: Arc<SegmentFetcher>,
+    segments: Arc<SegmentFetcher>,
     /// Set if that is the bucket of a mirror. The repair then owns `segments`, and evicts them.
-    pub mirror_id: Option<DatabaseId>,
+    mirror_id: Option<DatabaseId>,
+    /// The position of the last purge that a mirror is known to have started collecting.
+    collected_position: AtomicU64,
 }
 
 impl SegmentRepair {
+    pub fn new(client: ObjectClient, segments: Arc<SegmentFetcher>, mirror_id: Option<DatabaseId>) -> Self {
+        Self { client, segments, mirror_id, collected_position: AtomicU64::new(0) }
+    }
+
     /// Runs until it is dropped. It sends no request while it has no segment. Once `is_sealed` returns `true`, no flush
     /// will find a flipped bit and ask this node, so it compares the bytes of each segment and not only its size.
     pub async fn run_rounds(self, is_sealed: impl Fn() -> bool) {
@@ -86,19 +96,29 @@ impl SegmentRepair {
         };
         let is_intact = is_listed
             && (!compares_bytes || self.client.get_object(&path).await?.is_some_and(|stored| stored.bytes == object));
-        if !is_intact {
-            self.client.put_object(&path, object, PutCondition::Overwrite).await?;
+        let is_unpurged = async {
+            Ok(name.get_expiry() >= self.read_checkpoint_time().await?
+                && self.segments.find_cached_range(name, 0..byte_count).is_some())
+        };
+        if !is_intact && overwrite_segment(&self.client, (name, object), read_monotonic_clock(), is_unpurged).await? {
             tracing::warn!(segment = %name, mirror = self.mirror_id.is_some(), "wrote a missing or damaged segment again");
         }
         Ok(())
     }
 
-    /// Fails if the prefix of a mirror has been emptied, reused or promoted.
+    /// Fails if the prefix of a mirror has been emptied, reused or promoted. Evicts the segments of a mirror at each purge
+    /// of it, as the node does with its own.
     async fn read_checkpoint_time(&self) -> Result<Timestamp, StorageError> {
         let record = read_newest(&self.client).await?.record;
         let is_copy = record.cursor.get_role().mode == EpochMode::Copy;
         // The first checkpoint of a mirror may precede its setting.
         let is_mirror = |id| is_copy && record.catalog.get_mirror().is_none_or(|setting| setting.mirror_id == id);
+        let purge = record.history.purge;
+        let position = if purge.is_collecting() { purge.position } else { purge.finished_position };
+        if self.mirror_id.is_some() && self.collected_position.load(Relaxed) < position.0 {
+            self.segments.evict_segments(Timestamp(u64::MAX));
+            self.collected_position.fetch_max(position.0, Relaxed);
+        }
         match self.mirror_id {
             Some(id) if !is_mirror(id) => Err(StorageError::InvalidArgument(format!("the prefix is not mirror {id}"))),
             _ => Ok(record.cursor.head.time),

@@ -47,17 +47,19 @@ impl FlushLossPolicy {
     }
 
     /// Call it before each attempt. `is_mirror` says that the newest checkpoint is that of a mirror. Its log does not grow
-    /// while the primary is silent, so it waits for an answer until it is promoted or removed.
+    /// while the primary is silent, so it waits for an answer until it is promoted or removed. It then still asks.
     pub async fn request_repair(&self, bucket: &impl CheckpointBucket, is_mirror: bool) -> Result<(), StorageError> {
         self.awaits_primary.store(is_mirror, Relaxed);
         if !(self.has_miss.swap(false, Relaxed) && is_mirror) {
             self.has_requested_repair.store(false, Relaxed);
-        } else if !is_attached(bucket).await? {
-            self.awaits_primary.store(false, Relaxed);
-        } else if bucket.get_object(REPAIR_REQUEST_PATH).await?.is_none() {
-            bucket.put_object(REPAIR_REQUEST_PATH, Bytes::new(), PutCondition::Overwrite).await?;
-            self.awaits_primary.store(!self.has_requested_repair.swap(true, Relaxed), Relaxed);
+            return Ok(());
         }
+        let mut is_answered = false;
+        if bucket.get_object(REPAIR_REQUEST_PATH).await?.is_none() {
+            bucket.put_object(REPAIR_REQUEST_PATH, Bytes::new(), PutCondition::Overwrite).await?;
+            is_answered = self.has_requested_repair.swap(true, Relaxed);
+        }
+        self.awaits_primary.store(!is_answered && is_attached(bucket).await?, Relaxed);
         Ok(())
     }
 

@@ -10,8 +10,9 @@ use futures::TryStreamExt;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use slotdb::{ConnectOptions, Database, Error, Position};
-use slotdb_checkpoint::{CheckpointBucket, read_newest};
+use slotdb_checkpoint::{CheckpointBucket, REPAIR_REQUEST_PATH, overwrite_segment, read_newest};
 use slotdb_emulator::{Fault, FaultKind};
+use slotdb_format::segment::SegmentName;
 use slotdb_format::store::PutCondition;
 
 use crate::history::{create_secret, read_objects};
@@ -436,8 +437,11 @@ fn assert_mirrored_values(regions: &Regions, primary: &Server, position: &Value,
 }
 
 /// The primary's first node has ended, so no node has the segments in memory, and a purge has given up their history.
-fn lose_segments_after_a_purge() -> (Regions, Server, Value) {
-    let (regions, primary, position) = write_mirrored_segments("600000");
+#[test]
+fn primary_repairs_a_segment_of_the_mirror_after_a_purge() {
+    let (regions, primary, _) = write_mirrored_segments("600000");
+    put_row(&primary, &["seats", "4", &json!(create_secret("deleted")).to_string()]);
+    let position = run_client(&primary, &["delete", "seats", "4"])[0]["position"].clone();
     drop(primary);
     let primary = regions.start_primary_node();
     let purge_position = regions.east.runtime.block_on(async {
@@ -448,21 +452,94 @@ fn lose_segments_after_a_purge() -> (Regions, Server, Value) {
         record.get_oldest_head().position >= purge_position
     });
     delete_segments(&regions.west, MIRROR);
-    (regions, primary, position)
+    assert_mirrored_values(&regions, &primary, &position, Duration::ZERO);
+    assert!(!read_objects(&regions.west, MIRROR).0.contains("deleted"));
+    assert_eq!(get_status(&primary)["error"], Value::Null);
+    regions.west.run_command(MIRROR, &["verify"]).expect_exit_code(0);
+    assert_eq!(
+        regions.west.run_command(MIRROR, &["promote", "--json"]).expect_exit_code(0).parse_lines()[0]["is_lossless"],
+        true
+    );
 }
 
 #[test]
-#[should_panic(expected = "was lost with object")]
-fn known_issue_primary_repairs_a_segment_of_the_mirror_after_a_purge() {
-    let (regions, primary, position) = lose_segments_after_a_purge();
-    assert_mirrored_values(&regions, &primary, &position, slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT);
+fn repair_that_a_purge_overtakes_stores_no_value() {
+    let store = Store::start();
+    let (client, name) = (store.open_client(MIRROR), SegmentName { time: Default::default(), source: 1, number: 1 });
+    for is_collected in [true, false] {
+        // The collector runs just after the last check of the repair.
+        let is_unpurged = async {
+            if is_collected {
+                client.delete_objects(vec![name.to_string()]).await?;
+            }
+            Ok(true)
+        };
+        let result = store.runtime.block_on(overwrite_segment(
+            &client,
+            (name, "values".into()),
+            Default::default(),
+            is_unpurged,
+        ));
+        let stored = store.runtime.block_on(client.get_object(&name.to_string())).unwrap();
+        assert_eq!(
+            (result == Ok(true), stored.map(|object| object.bytes)),
+            (!is_collected, (!is_collected).then(|| "values".into()))
+        );
+    }
+}
+
+/// A promotion without the primary's settings repairs nothing, like one that the mirror's nodes make.
+fn promote_without_segments() -> Regions {
+    let (regions, primary, _) = write_mirrored_segments("600000");
+    drop(primary);
+    delete_segments(&regions.west, MIRROR);
+    regions.west.run_command(MIRROR, &["promote"]).expect_exit_code(4);
+    regions
+}
+
+fn assert_repaired_values(node: &Server) {
+    wait_until("the rows are readable or lost", || {
+        let output = node.run_client(&[&["scan", "seats"], &SHORT_TIMEOUT[..]].concat());
+        output.exit_code == Some(0) || output.stderr.contains("was lost")
+    });
+    assert_eq!(scan_values(node, &["seats"]), json!([1, 2, 3]));
+}
+
+#[test]
+fn promoted_mirror_takes_a_lost_segment_from_the_bucket_of_its_old_primary() {
+    let regions = promote_without_segments();
+    let mut command =
+        regions.west.create_command(MIRROR, &["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", "200"]);
+    assert_repaired_values(&Server::start(
+        command.env("SLOTDB_PRIMARY_ENDPOINT", regions.east.emulator.get_endpoint()),
+    ));
+}
+
+#[test]
+fn old_primary_repairs_a_segment_of_its_promoted_mirror() {
+    let regions = promote_without_segments();
+    let _primary = regions.start_primary_node();
+    assert_repaired_values(&regions.start_mirror_node());
 }
 
 #[test]
 fn mirror_that_has_lost_values_continues_and_its_status_verification_and_promotion_say_so() {
-    let (regions, primary, position) = lose_segments_after_a_purge();
-    let mirror = regions.start_mirror_node();
-    std::thread::sleep(slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT);
+    let (regions, primary, position) = write_mirrored_segments("600000");
+    drop(primary);
+    delete_segments(&regions.west, MIRROR);
+    let (mirror, client) = (regions.start_mirror_node(), regions.west.open_client(MIRROR));
+    // These are the answers of a primary that cannot repair the segments.
+    let answer_request = || {
+        regions.west.runtime.block_on(client.delete_objects(vec![REPAIR_REQUEST_PATH.to_owned()])).unwrap();
+        Some(regions.west.runtime.block_on(read_newest(&client)).unwrap().record.cursor.head.position.0)
+            >= position.as_u64()
+    };
+    for _ in 0..slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT.as_secs() {
+        answer_request();
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    wait_until("the mirror has recorded the loss", answer_request);
+    let primary = regions.start_primary_node();
     wait_until("the mirror has a checkpoint", || {
         get_status(&primary)["checkpoint_position"].as_u64() >= position.as_u64()
     });
