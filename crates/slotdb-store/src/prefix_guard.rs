@@ -33,11 +33,28 @@ pub(crate) struct PrefixGuard {
 #[derive(Default)]
 struct Interruptions {
     observed_at: Instant,
+    requests: Outage,
+    /// A leader whose reads alone succeed leaves no trace in the prefix either, and may read nothing that shows its reuse.
+    writes: Outage,
+    /// The end of the last interruption, unless a later GET has found the id.
+    unchecked_since: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Outage {
     answered_at: Instant,
     /// When the first of the requests that have failed since `answered_at` was sent, if that was later.
     failing_since: Option<Instant>,
-    /// The end of the last interruption, unless a later GET has found the id.
-    unchecked_since: Option<Instant>,
+}
+
+impl Outage {
+    /// Returns whether the failures have lasted for [`MIN_OUTAGE`].
+    fn record_result(&mut self, sent_at: Instant, now: Instant, is_answered: bool) -> bool {
+        if is_answered {
+            (self.answered_at, self.failing_since) = (now, None);
+        }
+        !is_answered && now - *self.failing_since.get_or_insert(sent_at.max(self.answered_at)) >= MIN_OUTAGE
+    }
 }
 
 impl Interruptions {
@@ -47,10 +64,9 @@ impl Interruptions {
         }
     }
 
-    fn record_result(&mut self, sent_at: Instant, now: Instant, is_answered: bool) {
-        if is_answered {
-            (self.answered_at, self.failing_since) = (now, None);
-        } else if now - *self.failing_since.get_or_insert(sent_at.max(self.answered_at)) >= MIN_OUTAGE {
+    fn record_result(&mut self, sent_at: Instant, now: Instant, is_write: bool, is_answered: bool) {
+        let have_writes_failed = is_write && self.writes.record_result(sent_at, now, is_answered);
+        if self.requests.record_result(sent_at, now, is_answered) || have_writes_failed {
             self.unchecked_since = self.unchecked_since.or(Some(now));
         }
     }
@@ -63,9 +79,9 @@ impl PrefixGuard {
         Self { database_id, history, checked: Notify::new(), replacement: CancellationToken::new() }
     }
 
-    /// For each attempt on the node's own bucket, on any route.
-    pub fn record_result(&self, sent_at: Instant, is_answered: bool) {
-        self.history.lock().record_result(sent_at, read_monotonic_clock(), is_answered);
+    /// For each attempt on the node's own bucket, on any route. A throttled request is not answered.
+    pub fn record_result(&self, sent_at: Instant, is_write: bool, is_answered: bool) {
+        self.history.lock().record_result(sent_at, read_monotonic_clock(), is_write, is_answered);
     }
 
     /// Returns at once unless the node has been interrupted. `read_id` gives the id in the prefix. Each caller sends its
@@ -112,12 +128,12 @@ mod tests {
         let mut history = Interruptions::default();
         for count in 1..100 {
             history.observe_clock(get_instant(count));
-            history.record_result(Instant(0), get_instant(count), count % 12 == 0);
+            history.record_result(Instant(0), get_instant(count), true, count % 12 == 0);
         }
         assert_eq!(history.unchecked_since, None);
         history.observe_clock(get_instant(103));
         assert_eq!(history.unchecked_since.take(), Some(get_instant(103)));
-        history.record_result(get_instant(119), get_instant(120), false);
+        history.record_result(get_instant(119), get_instant(120), false, false);
         assert_eq!(history.unchecked_since, Some(get_instant(120)));
     }
 }

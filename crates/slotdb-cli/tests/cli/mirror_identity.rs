@@ -238,6 +238,37 @@ fn paused_node_of_a_deleted_database_writes_nothing_to_the_next_one() {
     assert_eq!((list_paths(&store, LIVE, ""), store.read_object("lease")), (old_paths, lease));
 }
 
+#[test]
+fn throttled_node_of_a_deleted_database_writes_nothing_to_the_next_one() {
+    std::thread::scope(|scope| {
+        for operation in [None, Some(slotdb_emulator::Operation::Put)] {
+            scope.spawn(move || check_throttled_node(operation));
+        }
+    });
+}
+
+/// The store answers the old node's requests of `operation`, or all, with 503.
+fn check_throttled_node(operation: Option<slotdb_emulator::Operation>) {
+    let store = Store::start();
+    let mut old_node = Server::start(store.create_command(LIVE, &NODE_ARGUMENTS).env("AWS_ACCESS_KEY_ID", "old"));
+    run_client(&old_node, &["create-table", "old"]);
+    let fault = slotdb_emulator::Fault::new(slotdb_emulator::FaultKind::SlowDown).with_client("old");
+    store
+        .emulator
+        .add_fault(operation.into_iter().fold(fault, |fault, operation| fault.with_operation(operation)))
+        .unwrap();
+    assert_ne!(old_node.run_client(&["put", "old", "1", "0", "--timeout-ms", "9000"]).exit_code, Some(0));
+    delete_objects(&store, LIVE, |_| true);
+    put_rows(&start_primary(&store, &[]), 1);
+    store.emulator.clear_faults();
+
+    let old_node = std::cell::RefCell::new(&mut old_node);
+    wait_until("the node has stopped", || old_node.borrow_mut().read_log().contains("the prefix was replaced"));
+    let node = Server::start(&mut store.create_command(LIVE, &NODE_ARGUMENTS));
+    assert_eq!(scan_values(&node, &["seats"]), Value::from_iter([0]));
+    store.run_command(LIVE, &["verify"]).expect_exit_code(0);
+}
+
 /// The log of a database that `serve` creates starts at slot 0, and a PUT that has started before a pause passes no check.
 #[test]
 #[should_panic(expected = "the late slot has stopped the database")]

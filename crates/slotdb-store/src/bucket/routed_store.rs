@@ -96,14 +96,13 @@ impl RoutedStore {
         let Some(guard) = self.routes.prefix_guard.get().filter(|_| self.bucket_id == BucketId::Regional) else {
             return self.send_attempt(route, request).await;
         };
-        if matches!(request.operation, ProxyOperation::Put { .. } | ProxyOperation::Delete { .. })
-            && let Err(cause) = guard.require_database(|| self.read_database_id()).await
-        {
+        let is_write = matches!(request.operation, ProxyOperation::Put { .. } | ProxyOperation::Delete { .. });
+        if is_write && let Err(cause) = guard.require_database(|| self.read_database_id()).await {
             return (Outcome::Failed, Err(create_error(cause)));
         }
         let sent_at = read_monotonic_clock();
         let (outcome, result) = self.send_attempt(route, request).await;
-        guard.record_result(sent_at, !matches!(outcome, Outcome::Failed | Outcome::Unreachable));
+        guard.record_result(sent_at, is_write, matches!(outcome, Outcome::Answered | Outcome::Rejected));
         (outcome, result)
     }
 
