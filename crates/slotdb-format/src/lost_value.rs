@@ -10,6 +10,7 @@ use crate::model::{InvalidInput, Key, Value};
 use crate::segment::{SegmentName, ValueReference};
 
 const MARKER_TAG: u8 = 0xFF;
+const LOSS_ERROR_SUFFIX: &str = "that row can only be overwritten or deleted";
 
 /// The marker for the value of `reference`: the tag, the path of its segment, a space and its location, which are
 /// truncated or padded with spaces. Only tests put a value in a segment that is too small for all of that.
@@ -50,12 +51,15 @@ pub fn require_intact_value(table: &str, key: &Bytes, value: &Value) -> Result<(
     if is_lost_value(value) { Err(create_loss_error(table, key, value)) } else { Ok(()) }
 }
 
+/// Whether `error` is from [`require_intact_value`].
+pub fn is_loss_error(error: &InvalidInput) -> bool {
+    error.0.ends_with(LOSS_ERROR_SUFFIX)
+}
+
 #[cold]
 fn create_loss_error(table: &str, key: &Bytes, marker: &Value) -> InvalidInput {
     let (key, path) = (Key::from_encoded(key.clone()), String::from_utf8_lossy(split_marker(marker).0));
-    InvalidInput(format!(
-        "the value of row {key} of table {table:?} was lost with object {path}; that row can only be overwritten or deleted"
-    ))
+    InvalidInput(format!("the value of row {key} of table {table:?} was lost with object {path}; {LOSS_ERROR_SUFFIX}"))
 }
 
 #[cfg(test)]

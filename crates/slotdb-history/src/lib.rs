@@ -14,6 +14,7 @@ mod log_scan;
 mod ports;
 mod reads;
 mod recent_batches;
+mod recovered_values;
 mod replays;
 mod retry;
 mod scan_part;

@@ -3,11 +3,13 @@
 //! If too many of the rows changed that an index scan or a watch may read, only those of one page are replayed.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use slotdb_checkpoint::{ArchiveReader, BatchFilter, CheckpointRecord, RetainedTables, SegmentFetcher, StorageError};
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogHead, LogPoint};
+use slotdb_format::lost_value::is_loss_error;
 use slotdb_format::model::{
     Consistency, InvalidInput, KeyRange, Outcome, Query, QueryResult, ReadRequest, ReadResponse,
 };
@@ -39,6 +41,8 @@ pub struct History<B> {
     checked_times: RecentItems<Timestamp>,
     changes: ChangeReader,
     retained_tables: tokio::sync::Mutex<RetainedTables>,
+    /// No cached replay or index has a marker whose value this checkpoint has.
+    recovery_checkpoint_number: AtomicU64,
 }
 
 /// What the history adds to the tables of the newest checkpoint.
@@ -52,10 +56,18 @@ pub struct HistorySize {
 impl<B: HistoryBucket> History<B> {
     /// `step_bytes` scales how much of the log a watch waits for at a time. It must be positive.
     pub fn new(client: B, cache: Arc<TableCache>, step_bytes: usize) -> Self {
-        let (source, replays) = (HistorySource::new(client), Replays::new(cache));
+        let (source, replays) = (HistorySource::new(client, cache.clone()), Replays::new(cache));
         let (recent_batches, checked_times) = (RecentItems::new(), RecentItems::new());
         let changes = ChangeReader::new(step_bytes);
-        Self { source, replays, recent_batches, checked_times, changes, retained_tables: Default::default() }
+        Self {
+            source,
+            replays,
+            recent_batches,
+            checked_times,
+            changes,
+            retained_tables: Default::default(),
+            recovery_checkpoint_number: AtomicU64::new(0),
+        }
     }
 
     /// Limits the caches of the archive's sections and of the indexes that watches share, by default to 128 MiB each.
@@ -177,7 +189,23 @@ impl<B: HistoryBucket> History<B> {
     }
 
     pub async fn execute_read(&self, request: &ReadRequest) -> Result<ReadResponse, RequestError> {
-        self.attempt_read(request).await.map_err(|error| classify_error(request, error))
+        let mut is_repeated = false;
+        loop {
+            match self.attempt_read(request).await {
+                Err(RequestError::Invalid(error)) if is_loss_error(&error) && !is_repeated => self.evict_markers(),
+                result => return result.map_err(|error| classify_error(request, error)),
+            }
+            is_repeated = true;
+        }
+    }
+
+    /// A checkpoint may have recovered the values of the cached markers. It evicts at most once for each checkpoint.
+    fn evict_markers(&self) {
+        let number = self.source.get_newest().number.0;
+        if self.recovery_checkpoint_number.fetch_max(number, Relaxed) < number {
+            self.replays.evict_checkpoints(|_| true);
+            self.changes.parts.clear_cache();
+        }
     }
 
     async fn attempt_read(&self, request: &ReadRequest) -> Result<ReadResponse, RequestError> {

@@ -208,7 +208,8 @@ impl Replays {
         checkpoint: RetainedCheckpoint,
     ) -> Result<PartialState, StorageError> {
         let record = source.read_record(checkpoint).await?;
-        Ok(PartialState::new(record.to_checkpoint(record.open_reader(&self.cache)?)))
+        let reader = source.recovered_values.wrap_reader(&record, record.open_reader(&self.cache)?);
+        Ok(PartialState::new(record.to_checkpoint(reader)))
     }
 
     /// `None` if even a replay of only `filter` passes the size limit. Its permit is then left in `permit`.

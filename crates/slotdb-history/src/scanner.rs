@@ -21,6 +21,7 @@ use slotdb_lsm::segments::SegmentReader;
 use crate::inlining::InliningScanner;
 use crate::log_scan::{LogScanner, UncopiedBatches};
 use crate::ports::HistoryBucket;
+use crate::recovered_values::RecoveredValues;
 use crate::segment_losses::ScanLossPolicy;
 
 pub struct HistoryScanner<B> {
@@ -31,6 +32,8 @@ pub struct HistoryScanner<B> {
     keeps_references: bool,
     /// `None` if a missing or damaged segment fails the scan.
     loss_policy: Option<ScanLossPolicy>,
+    /// `None` if the scan returns the markers of the archive as they are.
+    recovered_values: Option<RecoveredValues>,
     newest: Arc<CheckpointRecord>,
     filter: BatchFilter,
     uncopied_batches: UncopiedBatches,
@@ -54,6 +57,7 @@ impl<B: HistoryBucket> HistoryScanner<B> {
             segment_reader: SegmentFetcher::new(Arc::new(client.clone()), 0),
             keeps_references: false,
             loss_policy: None,
+            recovered_values: None,
             client,
             reader,
             newest,
@@ -92,6 +96,11 @@ impl<B: HistoryBucket> HistoryScanner<B> {
     #[must_use]
     pub fn with_segment_reader(self, segment_reader: Arc<dyn SegmentReader>) -> Self {
         Self { segment_reader, ..self }
+    }
+
+    #[must_use]
+    pub(crate) fn with_recovered_values(self, values: RecoveredValues) -> Self {
+        Self { recovered_values: Some(values), ..self }
     }
 
     /// The scan reads no segment, so a batch from the slots may have references.
@@ -191,11 +200,26 @@ impl<B: HistoryBucket> HistoryScanner<B> {
                 }
                 Err(error) => return Err(error),
             };
+            let batch = self.recover_values(batch).await?;
             self.has_reached_end = self.filter.end.is_some_and(|end| end.is_determined_by(&batch.get_head()));
             let batch = if let Some(end) = self.filter.end { batch.copy_until(end) } else { Some(batch) };
             return Ok(batch.inspect(|batch| self.head = batch.get_head()));
         }
         Ok(None)
+    }
+
+    async fn recover_values(&mut self, batch: CommittedBatch) -> Result<CommittedBatch, StorageError> {
+        let Some(values) =
+            self.recovered_values.as_ref().filter(|values| !self.keeps_references && values.has_markers(&batch.batch))
+        else {
+            return Ok(batch);
+        };
+        // After a failure or a cancellation, the next call opens the source at the head, and reads `batch` again.
+        let source = self.source.take();
+        let result = Box::pin(values.recover_batch(batch)).await;
+        let batch = result.map_err(|error| StorageError::Unavailable(error.to_string()))?;
+        self.source = source;
+        Ok(batch)
     }
 
     /// Prepares the next attempt, or fails with `error`. The archive of a later checkpoint may have the values of `name`.

@@ -9,10 +9,12 @@ use slotdb_checkpoint::{
 };
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogHead, LogPoint};
+use slotdb_lsm::table::TableCache;
 
 use crate::cache::RecentItems;
 use crate::log_scan::UncopiedBatches;
 use crate::ports::HistoryBucket;
+use crate::recovered_values::RecoveredValues;
 use crate::scanner::HistoryScanner;
 
 const ARCHIVE_CACHE_BYTES: u64 = 128 << 20;
@@ -22,13 +24,15 @@ pub(crate) struct HistorySource<B> {
     pub reader: ArchiveReader,
     pub segments: Arc<SegmentFetcher>,
     pub records: RecentItems<(RetainedCheckpoint, Arc<CheckpointRecord>)>,
-    newest: Mutex<Arc<CheckpointRecord>>,
+    pub recovered_values: RecoveredValues,
+    newest: Arc<Mutex<Arc<CheckpointRecord>>>,
     /// Makes `segments` observe the checkpoints in their order.
     eviction_lock: Mutex<()>,
 }
 
 impl<B: HistoryBucket> HistorySource<B> {
-    pub fn new(client: B) -> Self {
+    pub fn new(client: B, cache: Arc<TableCache>) -> Self {
+        let newest = Arc::<Mutex<_>>::default();
         let reader = ArchiveReader::with_cache(Arc::new(client.clone()), ARCHIVE_CACHE_BYTES);
         let segments = SegmentFetcher::new(Arc::new(client.clone()), 0);
         Self {
@@ -36,7 +40,8 @@ impl<B: HistoryBucket> HistorySource<B> {
             reader,
             segments,
             records: RecentItems::new(),
-            newest: Mutex::default(),
+            recovered_values: RecoveredValues { newest: newest.clone(), cache },
+            newest,
             eviction_lock: Mutex::default(),
         }
     }
@@ -85,6 +90,10 @@ impl<B: HistoryBucket> HistorySource<B> {
 
     pub fn create_scanner(&self, start: LogHead, filter: BatchFilter) -> HistoryScanner<B> {
         let scanner = HistoryScanner::new(self.client.clone(), self.get_newest(), start, UncopiedBatches::Await);
-        scanner.with_filter(filter).with_reader(self.reader.clone()).with_segment_reader(self.segments.clone())
+        scanner
+            .with_recovered_values(self.recovered_values.clone())
+            .with_filter(filter)
+            .with_reader(self.reader.clone())
+            .with_segment_reader(self.segments.clone())
     }
 }

@@ -63,15 +63,51 @@ fn paused_writer_that_the_checkpointer_has_never_known_saves_its_lost_segment() 
     assert!(run_client(&successor, &["get", "orders", "1"])[0]["expires_at_ms"].is_u64());
 }
 
-/// The recovery is a new write, and the archive keeps the marker of the first.
+/// The first position is replayed from the archive, and the second is that of a checkpoint with the marker.
 #[test]
-#[should_panic(expected = "was lost with object")]
-fn known_issue_late_copy_of_a_lost_segment_repairs_the_history() {
-    let value = json!("x".repeat(256)).to_string();
-    let (_store, [writer, successor], position) =
-        pause_writer_of_lost_segment(false, |writer| put_row(writer, &["orders", "1", &value]));
+fn late_copy_of_a_lost_segment_repairs_the_history() {
+    let value = json!("x".repeat(256));
+    let (store, [writer, successor], position) =
+        pause_writer_of_lost_segment(false, |writer| put_row(writer, &["orders", "1", &value.to_string()]));
+    let later_position = put_row(&successor, &["orders", "2", "20"]);
+    store.wait_for_checkpoint(&later_position);
+    let [before, first, second] =
+        [&json!(position.as_u64().unwrap() - 1), &position, &later_position].map(Value::to_string);
+    let reads: [&[&str]; 5] = [
+        &["watch", "orders", "--after", &before, "--limit", "1"],
+        &["get", "orders", "1", "--at-position", &first],
+        &["scan", "orders", "--at-position", &first],
+        &["get", "orders", "1", "--at-position", &second],
+        &["scan", "orders", "--at-position", &second],
+    ];
+    // They leave the marker in the node's caches.
+    reads.iter().for_each(|arguments| successor.run_client(arguments).expect_error(LOSS_TEXT));
     writer.send_signal(Signal::CONT);
     wait_until("the writer has recovered the row", || successor.run_client(&["scan", "orders"]).exit_code == Some(0));
+    drop(writer);
+    store.wait_for_checkpoint(&put_row(&successor, &["orders", "3", "30"]));
+    for arguments in reads {
+        wait_until("the node has loaded that checkpoint", || successor.run_client(arguments).exit_code == Some(0));
+        let line = run_client(&successor, arguments).remove(0);
+        let (row, version) =
+            if arguments[0] == "watch" { (&line["changes"][0], &line["position"]) } else { (&line, &line["version"]) };
+        assert_eq!((&row["value"], version), (&value, &position), "{arguments:?}");
+    }
+}
+
+/// Only the current rows are recovered, and the archive keeps the marker.
+#[test]
+#[should_panic(expected = "was lost with object")]
+fn known_issue_late_copy_of_a_lost_segment_repairs_the_history_of_an_overwritten_row() {
+    let value = json!("x".repeat(256)).to_string();
+    let (store, [writer, successor], position) = pause_writer_of_lost_segment(false, |writer| {
+        ["1", "2"].map(|key| put_row(writer, &["orders", key, &value]))[0].clone()
+    });
+    put_row(&successor, &["orders", "1", "10"]);
+    writer.send_signal(Signal::CONT);
+    wait_until("the writer has recovered row 2", || successor.run_client(&["scan", "orders"]).exit_code == Some(0));
+    drop(writer);
+    store.wait_for_checkpoint(&put_row(&successor, &["orders", "3", "30"]));
     run_client(&successor, &["get", "orders", "1", "--at-position", &position.to_string()]);
 }
 
