@@ -11,6 +11,7 @@ pub mod mirror_commands;
 mod modular;
 mod observation;
 mod old_release;
+pub mod prefix_reuse;
 mod process;
 mod search;
 pub mod segments;

@@ -3,9 +3,11 @@
 use slotdb_sim::model_check::segments::Operation::*;
 use slotdb_sim::model_check::segments::SegmentBug::*;
 use slotdb_sim::model_check::segments::Situation::*;
-use slotdb_sim::model_check::segments::{Insert, Operation, SegmentBounds, SegmentBug, Situation, check_segment_model};
+use slotdb_sim::model_check::segments::{
+    Insert, Operation, RepairBug, SegmentBounds, SegmentBug, Situation, check_repair_model, check_segment_model,
+};
 use slotdb_sim::oracle::Property::{
-    self, DirectInsertRace, Durability, Erasure, LogOrder, SnapshotRead, VerdictAgreement,
+    self, DirectInsertRace, Durability, Erasure, LogOrder, LosslessPromotion, SnapshotRead, VerdictAgreement,
 };
 
 const FIRST: Insert = Insert { intent_id: 0, key: 0, value: 10, is_direct: false };
@@ -114,6 +116,33 @@ fn silent_writer_recovers_a_marked_row_unless_that_has_changed() {
     assert_safe(&SegmentBounds { pending_job_count: 1, ..bounds.clone() }, RecoveredValue);
     assert_found(&bounds, &[EvictLateCopy, IgnoreWriterCopy], Durability);
     assert_found(&bounds, &[RecoverWithoutVersion], VerdictAgreement);
+}
+
+#[test]
+fn primary_repairs_its_mirror_and_no_repair_outlives_a_purge() {
+    let report = check_repair_model(None).unwrap_or_else(|counterexample| panic!("{counterexample}"));
+    println!("{report:?}");
+    assert!(
+        report.has_repair_after_purge && report.has_promotion_with_repair && report.has_promotion_with_loss,
+        "{report:?}"
+    );
+    // The loss of a promoted mirror is wrong only once the promotion has denied it.
+    let losses = [Durability, LosslessPromotion];
+    let cases = [
+        (RepairBug::CountMissBeforeAnswer, &losses[..]),
+        (RepairBug::AnswerBeforeRepair, &[Durability]),
+        (RepairBug::IgnoreOldestCheckpoint, &losses),
+        (RepairBug::MarkCurrentRow, &losses),
+        (RepairBug::ReplaceUnconditionally, &[Erasure]),
+        (RepairBug::SkipCheckAfterPlaceholder, &[Erasure]),
+        (RepairBug::SharePlaceholder, &[Erasure]),
+        (RepairBug::PromoteWithoutReadingValues, &[LosslessPromotion]),
+        (RepairBug::PromoteWithoutReadingCheckpoint, &[LosslessPromotion]),
+    ];
+    for (bug, expected) in cases {
+        let Err(counterexample) = check_repair_model(Some(bug)) else { panic!("the search misses {bug:?}") };
+        assert!(expected.contains(&counterexample.violation.property), "{bug:?}: {counterexample}");
+    }
 }
 
 fn create_long_bounds(inserts: &[Insert], operations: &[Operation], entry_count: usize) -> SegmentBounds {

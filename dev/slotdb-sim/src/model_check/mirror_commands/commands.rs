@@ -12,9 +12,14 @@ pub enum Command {
     /// `promote`, or a node of an automatic mirror.
     Promote,
     PromoteWithLoss,
+    /// `promote --accept-loss --primary-stopped`, whether or not that is true. It sees the lease or the log of a running node.
+    PromoteStopped,
     Remove,
     /// `mirror remove --force` that reaches only the mirror's own witness.
     ForceRemoval,
+    /// `mirror remove --force` that reaches no witness. The operator runs no promotion meanwhile, but may run one later
+    /// that reaches the primary.
+    UnmarkedRemoval,
     /// `mirror add` into the prefixes of a removed mirror, of which the operator may have emptied either.
     Add,
     /// `restore --seal-source`.
@@ -71,13 +76,20 @@ impl State {
         // `None` if the command fails.
         let stage = match (process.command, process.stage) {
             (_, Stage::Publish(successor)) => self.start_successor(successor).map(|()| None)?,
-            (Command::Promote | Command::PromoteWithLoss, _) => self.run_promotion(&mut process, choice_index == 0),
+            (Command::Promote | Command::PromoteWithLoss | Command::PromoteStopped, _) => {
+                self.run_promotion(&mut process, choice_index == 0)
+            }
             (Command::Remove | Command::ForceRemoval, _) => self.run_removal(&mut process),
+            (Command::UnmarkedRemoval, _) => self.run_unmarked_removal(),
             (Command::Add, _) => self.run_addition(&mut process, choice_index == 0),
             (Command::CutOver, _) => self.run_cut_over(&mut process),
         };
         self.processes[process_index] = Process { stage: stage.unwrap_or(Stage::Done), ..process };
         Ok(())
+    }
+
+    pub(super) fn has_command(&self, command: Command) -> bool {
+        self.processes.iter().any(|process| process.command == command)
     }
 
     fn find_own_setting(&self, process: &Process) -> Option<Setting> {
@@ -90,12 +102,20 @@ impl State {
     }
 
     fn run_promotion(&mut self, process: &mut Process, reaches_primary: bool) -> Option<Stage> {
-        let (copied, accepts_loss) = (self.copied_setting?, process.command == Command::PromoteWithLoss);
+        let (copied, accepts_loss) = (self.copied_setting?, process.command != Command::Promote);
         let lossy_stage = Stage::Publish(Successor::Mirror { is_lossless: false });
         match process.stage {
             Stage::Start => {
                 process.mirror_id = copied.mirror_id;
-                let may_promote = accepts_loss || copied.mode == MirrorMode::Sync;
+                // The nodes of an automatic mirror read no primary, and with a marked witness none is needed.
+                let reads_primary =
+                    self.has_command(Command::UnmarkedRemoval) && (accepts_loss || !copied.is_automatic);
+                let is_removed =
+                    reads_primary && self.find_own_setting(process).is_none() && !self.has_bug(PromoteRemovedMirror);
+                let is_contradicted = process.command == Command::PromoteStopped
+                    && !self.is_stopped
+                    && !self.has_bug(TrustPrimaryStopped);
+                let may_promote = (accepts_loss || copied.mode == MirrorMode::Sync) && !is_removed && !is_contradicted;
                 may_promote.then_some(if self.has_third_bucket {
                     Stage::RaiseThirdWitness
                 } else {
@@ -118,6 +138,7 @@ impl State {
                     false => accepts_loss.then_some(Stage::Fence),
                 }
             }
+            _ if process.command == Command::PromoteStopped => Some(lossy_stage),
             _ if self.has_bug(PromoteWithoutFence) || (self.has_bug(FenceBeforeOwnWitness) && !reaches_primary) => {
                 Some(lossy_stage)
             }
@@ -154,6 +175,13 @@ impl State {
                 None
             }
         }
+    }
+
+    fn run_unmarked_removal(&mut self) -> Option<Stage> {
+        let is_alone = self.processes.iter().all(|process| process.stage == Stage::Start);
+        let is_refused = self.setting?.is_automatic && !self.has_bug(LeaveAutomaticMirrorUnmarked);
+        self.setting.take_if(|_| is_alone && !is_refused && !self.is_stopped);
+        None
     }
 
     /// The operator has emptied the third bucket's prefix, and the mirror's if `is_mirror_emptied`.

@@ -35,6 +35,12 @@ pub enum CommandBug {
     AdoptRemovedMirror,
     /// A leader knows only the revocations that it has sent itself.
     IgnoreDeposedRevocation,
+    /// `promote` does not read the setting of a primary that it can reach.
+    PromoteRemovedMirror,
+    /// `promote --primary-stopped` reads neither the primary's lease nor the mirror's log.
+    TrustPrimaryStopped,
+    /// `mirror remove --force` leaves an automatic mirror unmarked, whose nodes read no primary.
+    LeaveAutomaticMirrorUnmarked,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -57,6 +63,9 @@ pub struct CommandReport {
     pub has_promotion_by_seal: bool,
     pub has_promotion_of_second_mirror: bool,
     pub has_cut_over: bool,
+    pub has_promotion_of_stopped_primary: bool,
+    /// The primary has removed a mirror whose witness is attached.
+    pub has_unmarked_mirror: bool,
     /// The witness has a revocation that the leader does not know.
     pub has_unknown_revocation: bool,
 }
@@ -107,6 +116,8 @@ struct State {
     /// The end of the primary's log.
     setting: Option<Setting>,
     is_sealed: bool,
+    /// All nodes of the primary have ended for good.
+    is_stopped: bool,
     has_lease: bool,
     reading: Option<Reading>,
     /// As the leader knows it.
@@ -126,6 +137,7 @@ struct State {
 #[derive(Clone, Copy, Debug)]
 enum Step {
     Acknowledge,
+    StopPrimary,
     Copy,
     /// Either witness shows no promotion.
     ReadWitness,
@@ -240,6 +252,7 @@ impl State {
                     self.run_step(Step::Copy)?;
                 }
             }
+            (Step::StopPrimary, _) => self.is_stopped = true,
             (Step::Copy, setting) => (self.copied_setting, self.lacks_acknowledged_write) = (setting, false),
             (Step::ReadWitness, _) => self.reading = Some(Reading { is_expired: false }),
             (Step::ReceiveReading, _) => {
@@ -278,6 +291,9 @@ impl Model for State {
     type Step = Step;
 
     fn list_steps(&self, (): &()) -> Vec<Step> {
+        if self.is_stopped {
+            return self.list_requests();
+        }
         let needs_lease = self.setting.is_some_and(|setting| self.has_witness_lease(setting));
         let (is_copyable, is_awaited) = (
             self.find_copyable_setting().is_some(),
@@ -288,6 +304,7 @@ impl Model for State {
         let steps = [
             (!self.is_sealed && is_cleared && (is_copyable || !is_awaited), Step::Acknowledge),
             (is_copyable, Step::Copy),
+            (self.has_command(Command::PromoteStopped), Step::StopPrimary),
             (self.reading.is_some(), Step::ReceiveReading),
             (self.has_third_bucket && !needs_lease, Step::ProveState),
             (is_automatic, Step::LearnRevocation),
@@ -330,6 +347,7 @@ pub fn check_command_model(bounds: &CommandBounds) -> Result<CommandReport, Coun
         has_third_bucket: bounds.has_third_bucket,
         setting,
         is_sealed: false,
+        is_stopped: false,
         has_lease: false,
         reading: None,
         revoked_revision: 0,
@@ -350,6 +368,9 @@ pub fn check_command_model(bounds: &CommandBounds) -> Result<CommandReport, Coun
         report.has_promotion_by_seal |= has_lost_write && state.is_sealed;
         report.has_promotion_of_second_mirror |=
             has_lost_write && state.copied_setting.is_some_and(|copied| copied.mirror_id > 0);
+        report.has_promotion_of_stopped_primary |= has_lost_write && state.is_stopped && !state.is_sealed;
+        report.has_unmarked_mirror |= state.setting.is_none()
+            && state.witnesses.iter().flatten().all(|witness| witness.has_status(WitnessStatus::Attached));
         report.has_cut_over |= state.successor == Some(Successor::Copy);
         report.has_unknown_revocation |=
             state.witnesses[1].is_some_and(|witness| witness.revoked_revision > state.revoked_revision);

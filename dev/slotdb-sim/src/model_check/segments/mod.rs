@@ -6,6 +6,7 @@
 
 mod bounds;
 mod properties;
+mod repair;
 mod state;
 mod steps;
 
@@ -13,6 +14,7 @@ use std::collections::BTreeSet;
 
 pub use bounds::{Insert, Operation, SegmentBounds, SegmentBug};
 pub use properties::Situation;
+pub use repair::{RepairBug, RepairReport, check_repair_model};
 use state::State;
 
 use super::search::{Counterexample, search_states};
