@@ -124,6 +124,7 @@ fn recovery_of_a_lost_value_keeps_its_version_and_does_not_repeat_its_put_in_a_w
         let pushed = scope.spawn(read_first_change_set);
         writer.send_signal(Signal::CONT);
         wait_until("the row is recovered", || successor.run_client(&["scan", "orders"]).exit_code == Some(0));
+        drop(writer);
         // This put ends the watches if the recovery delivers nothing.
         store.wait_for_checkpoint(&put_row(&successor, &["orders", "2", "20"]));
         [pushed.join().unwrap(), read_first_change_set()]
@@ -175,7 +176,8 @@ fn pause_writer_of_lost_segment(
             ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", layer_age_ms, "--segments", "only"];
         Server::start(&mut store.create_command(LIVE, &arguments))
     };
-    let writer = start_node("600000");
+    // Its layer is due once it resumes, since it may then get checkpoint duty.
+    let writer = start_node("60000");
     run_client(&writer, &["create-table", "orders"]);
     // Its layer is due only after the segment is lost.
     let successor = is_successor_running.then(|| start_node("10000"));
