@@ -35,6 +35,8 @@ A paused primary renews no lease, so it passes the check. It reads a witness bef
 
 ## The model
 
+The refusals above are checked where they can work: the promoter sees a running primary, and starts after an unmarked removal has ended. A pause of the primary during the check is outside the model.
+
 `model_check/mirror_commands` has a promoter with and one without loss, a removal, a forced one, a second `add`, a cut-over, revocations of a deposed leader, and late responses of a witness.
 It has 31,000 to 133,000 states in the manual modes and 3.7 million in mode `automatic`, and finds each of 10 planted bugs. It found no bug in the design. It omits a forced removal that marks no witness, and `--primary-stopped`, which rest on the operator.
 

@@ -61,6 +61,24 @@ The first version did not use one, since tables and the archive are immutable. T
 - `value_loss` stays set for good, so it cannot trigger that scan. The checkpoint has the expiry of the last lost segment, and a node scans only if that is not before its previous checkpoint.
 - The wait of 45 s and the probe of former writers stay: a copy that arrives before the marker also saves the history.
 
+## A recovery is no write
+
+The transaction above [repeated the put in a watch](bugs/recovery-repeats-write-in-watch.md). The options were compared by reading, and only the last was built.
+
+| Option | Result |
+|---|---|
+| Deliver it with a flag | Clients of 0.5.0 cannot see one, and every consumer needs new code |
+| Hide a write that has a new version | A view keeps the old version, so each of its version checks fails for good |
+| Put the old position in the entry's origin | No new encoding, but layers and flushes would read the origin for every row, and an entry could recover only one transaction |
+| **A kind of value that has the row's version** | It is one more arm where an effect becomes a record. The state still follows from the log. Index entries and the expiry stay, so a recovery scans no index |
+
+- A version no longer shows the last effect on a key. An index build skips a row that was written after its snapshot, since that write has added the entry. A recovery adds none, so the build now compares versions for uncommitted writes too.
+- The leader accepts a value over a marker of its size, or over equal bytes: it may not have loaded the marker's checkpoint, and then reads its own copy.
+- A range check in flight across a recovery fails, and its closure runs again.
+
+A hidden recovery would leave a watch that had stopped at the marker without the value for good. The unchanged version solves that: a marker of key K and version P has the value of the current row K, if that has version P.
+Reads of history therefore look each marker up in the newest checkpoint. A replay or an index may have been cached with a marker, so the first such error after each checkpoint evicts them, and the read is repeated.
+
 ## A mirror's segment
 
 The primary collects its own segment seconds after its checkpoint, and its archive has no value of a rejected write, so it cannot rebuild the blocks.
@@ -75,8 +93,25 @@ The primary collects its own segment seconds after its checkpoint, and its archi
 The mirror waits for a silent primary without a limit, which is harmless since its log does not grow then. The first version took the role of the newest layer as the end of that wait. A promoted database without writes may seal no layer, so it reads the witness.
 `promote` checks the values after its claim, since a check before it would add the whole tail to the failover. So it reports a loss and cannot refuse it.
 
+## A repair after a purge
+
+A row of the primary's oldest checkpoint that still has the reference's position as its version has the value. Any other was replaced before the history starts, so nobody may read it.
+
+| Option for such a value | Result |
+|---|---|
+| Leave the segment unrepaired | One deleted row would lose the current rows beside it |
+| Write filler bytes | A read of the mirror's past would return them |
+| **Write a marker** | Only the history that the mirror is about to give up has it. The primary checks that the mirror's log has the replacing entry |
+
+`Overwrite` lets a paused repair land after the purge, and so does create-only, since the collector has deleted the object. A PUT by `If-Match` needs an object, hence the placeholder.
+The model shows that the check must follow the placeholder, and that two repairs need different placeholders, because equal bytes have equal versions. A store that ignores `If-Match` on an absent object keeps the late PUT until the next collection.
+
+The model takes a flush and its checkpoint as one step. So it omits a flush that gives up a segment just before `promote` repairs it, and is published just after that has read the checkpoint; `promote` would then report no loss.
+
 ## Not built
 
-- **Repairing the history**, by the second option above: `known_issue_late_copy_of_a_lost_segment_repairs_the_history`. It also loses a value that was overwritten before its writer returned, and a sealed database takes no late copy.
-- **Repairing a mirror from the primary's tables**, after a purge or the retention has given up the history. The mirror then records the loss, and its status and `promote` say so: `known_issue_primary_repairs_a_segment_of_the_mirror_after_a_purge`.
+- **The history of a row that is overwritten**, before or after its recovery: `known_issue_late_copy_of_a_lost_segment_repairs_the_history_of_an_overwritten_row`. Logging the old values of changed rows would put them after a purge that has erased them, and the late node cannot know which it has.
+  For a row that changes after its recovery the archive has the value, but finding it takes a scan of the table's history for each marker, without an end if there was no recovery.
+- **A restore to a position before the recovery** copies tables as they are, so it keeps the marker, and reports it.
+- **A late copy in a sealed database.** Nothing can be logged after a seal, and a cut-over has usually copied the marker by then. The node would have to write to the successor, for which it has no address and no token.
 - **Reading a mirror's log or tables.** The primary reads only a synchronous mirror's copy of a segment. A `stale` read of the mirror's nodes returns any other value that it has.

@@ -5,8 +5,7 @@
 | Script | Cause | Next step |
 |---|---|---|
 | `slotdb-audit run --storage-profile slow`: 3 of 20 runs on a loaded machine stalled for 6.4 to 11.2 s beside a healthy node; the limit is 6 s | Start-up, the lease rule and takeovers add up, and a candidate whose fences mostly hang is kept | Replacing that candidate was tried and undone; see `faults-on-slow-store-stall-writes.md` |
-| The history of a lost segment whose writer returns late, and a mirror's lost segment after a purge | A late copy is a new write, and a purge removes the primary's history | See [the attempts](../lost-values.md). Two expected failures |
-| A watch delivers a recovered row's put twice | [The recovery is an ordinary write](recovery-repeats-write-in-watch.md) | Mark it in the log, or repair the value under its old version. It has an expected failure |
+| The history of an overwritten row of a lost segment whose writer returns late, and a sealed database | Only current rows are recovered, through the log | See [the attempts](../lost-values.md#not-built). It has an expected failure |
 | A hidden pause, for a caller without a clock | [No node can tell](hidden-pause-serves-stale-reads.md) | None is possible |
 | The rest of overload, known bugs 4.1 to 4.9 | See the section Load of the known issues | See [admission](../admission.md), [read turns](../read-turns.md) and [catching up](../catching-up.md) |
 | A fifth of the reads fail at scale 1 on one machine, a regression | [Not traced](reads-fail-on-a-full-machine.md) | No expected failure |
