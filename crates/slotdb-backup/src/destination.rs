@@ -14,7 +14,7 @@ use slotdb_store::{BucketOptions, ObjectClient};
 
 /// The object is empty.
 pub(super) const BACKUP_MARKER_PATH: &str = "backup";
-pub(super) const DATABASE_PATH: &str = "database";
+pub const DATABASE_PATH: &str = "database";
 /// A copy of the object `database` of the source that a cut-over has sealed. A seal is final, so it stays true.
 pub(super) const PREDECESSOR_PATH: &str = "predecessor";
 
@@ -54,6 +54,15 @@ pub async fn is_backup(client: &ObjectClient) -> Result<bool, StorageError> {
 pub async fn has_log(client: &ObjectClient) -> Result<bool, StorageError> {
     let has_object = async |name: ObjectName| client.get_object(&name.to_string()).await.map(|object| object.is_some());
     Ok(has_object(ObjectName::Slot(SlotNumber(0))).await? || has_object(ObjectName::Floor).await?)
+}
+
+/// Fails with [`StorageError::Missing`] if a node has run in the prefix and the object `database` is gone. A node creates
+/// that object before any slot, so it is read last.
+pub async fn refuse_lost_id(client: &ObjectClient) -> Result<(), StorageError> {
+    let is_lost = has_log(client).await?
+        && classify_prefix(client).await? == PrefixKind::Database
+        && client.get_object(DATABASE_PATH).await?.is_none();
+    if is_lost { Err(StorageError::Missing { path: DATABASE_PATH.to_owned() }) } else { Ok(()) }
 }
 
 /// What a starting node finds in its prefix.

@@ -23,7 +23,8 @@ mod verify;
 pub use backup::{back_up_database, check_history_start};
 pub use copy::CopySummary;
 pub use destination::{
-    PrefixKind, classify_prefix, has_log, is_backup, read_predecessor_id, record_predecessor, validate_destination,
+    DATABASE_PATH, PrefixKind, classify_prefix, has_log, is_backup, read_predecessor_id, record_predecessor,
+    refuse_lost_id, validate_destination,
 };
 pub use increment::extend_backup;
 pub use legacy_clock::read_legacy_clock;

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use slotdb_backup::{PrefixKind, classify_prefix, read_predecessor_id};
+use slotdb_backup::{PrefixKind, classify_prefix, read_predecessor_id, refuse_lost_id};
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::log::DatabaseSeal;
 use slotdb_format::time::MAX_CLOCK_SKEW_MS;
@@ -126,6 +126,10 @@ pub async fn refuse_backup(bucket: &Bucket) -> Result<(), NodeError> {
 pub async fn select_database(options: &NodeOptions, stored_id: Option<DatabaseId>) -> Result<DatabaseId, NodeError> {
     let url = options.bucket.get_url();
     let record_path = options.storage.cache_directory.as_ref().map(|directory| directory.join(LAST_DATABASE_FILE));
+    if stored_id.is_none() {
+        let client = ObjectClient::new(options.bucket.get_object_store());
+        refuse_lost_id(&client).await.map_err(|error| NodeError::from_bucket(&options.bucket, &error))?;
+    }
     let database_id = match (stored_id, options.database_id) {
         (Some(stored_id), Some(expected_id)) if stored_id != expected_id => {
             return Err(NodeError::InvalidOptions(format!("{url} holds database {stored_id}, not {expected_id}")));

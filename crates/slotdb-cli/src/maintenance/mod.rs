@@ -9,8 +9,8 @@ mod verify;
 
 use std::process::ExitCode;
 
-use anyhow::{Context, anyhow, ensure};
-use slotdb_backup::has_log;
+use anyhow::{anyhow, bail, ensure};
+use slotdb_backup::{DATABASE_PATH, has_log, refuse_lost_id};
 use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::store::ObjectName;
@@ -66,7 +66,7 @@ pub struct Invocation<T: clap::Args> {
 struct Source {
     args: BucketArgs,
     bucket: Bucket,
-    /// `None` if the object `database` is damaged.
+    /// `None` if the object `database` is damaged or missing.
     database_id: Option<DatabaseId>,
     client: ObjectClient,
     is_regional_only: bool,
@@ -98,7 +98,12 @@ pub fn run_maintenance_command(command: MaintenanceCommand) -> anyhow::Result<Ex
 /// The id of the database in `bucket`, which must be `expected_id` if that is set.
 pub async fn require_database(bucket: &Bucket, expected_id: Option<DatabaseId>) -> anyhow::Result<DatabaseId> {
     let url = bucket.get_url();
-    let stored_id = bucket.read_database_id().await?.with_context(|| format!("there is no database at {url}"))?;
+    let Some(stored_id) = bucket.read_database_id().await? else {
+        if let Err(error @ StorageError::Missing { .. }) = refuse_lost_id(&ObjectClient::from_bucket(bucket)).await {
+            return Err(error.into());
+        }
+        bail!("there is no database at {url}");
+    };
     let expected_id = expected_id.unwrap_or(stored_id);
     ensure!(stored_id == expected_id, "{url} holds database {stored_id}, not {expected_id}");
     Ok(stored_id)
@@ -116,8 +121,10 @@ fn add_floor_advice(error: anyhow::Error) -> anyhow::Error {
 }
 
 fn is_id_damaged(error: &anyhow::Error) -> bool {
-    let Some(BucketError::DatabaseObject(cause)) = error.downcast_ref() else { return false };
-    !matches!(cause, DecodeError::NewerFormat(_))
+    match error.downcast_ref() {
+        Some(BucketError::DatabaseObject(cause)) => !matches!(cause, DecodeError::NewerFormat(_)),
+        _ => matches!(error.downcast_ref(), Some(StorageError::Missing { path }) if path == DATABASE_PATH),
+    }
 }
 
 impl<T: clap::Args> Invocation<T> {

@@ -5,7 +5,7 @@ use serde_json::json;
 use slotdb_checkpoint::{CheckpointBucket, get_checkpoint_path, read_newest};
 use slotdb_emulator::{Fault, FaultKind, Operation};
 use slotdb_format::codec::{ObjectKind, decode_object, encode_object};
-use slotdb_format::ids::{CheckpointNumber, DatabaseId, IntentId, NodeId, Sequence, WriterId};
+use slotdb_format::ids::{CheckpointNumber, DatabaseId, IntentId, NodeId, Sequence, SlotNumber, WriterId};
 use slotdb_format::log::Floor;
 use slotdb_format::model::{self, Intent, MirrorSetting, Submission};
 use slotdb_format::store::{InboxName, ObjectName};
@@ -240,6 +240,37 @@ fn a_command_warns_of_damage_but_not_of_retries() {
     store.write_object("floor", Vec::new());
     let stderr = store.run_command(LIVE, &["restore", "--to", "s3://test/restored"]).expect_exit_code(0).stderr;
     assert!(stderr.contains("object floor cannot be read"), "{stderr:?}");
+}
+
+/// Under a new id, the database would ignore its mirror and its clients.
+#[test]
+fn a_database_without_its_id_gets_no_new_one_and_can_be_restored() {
+    // The first slot shows the database, or the floor does.
+    for has_checkpoint in [false, true] {
+        let store = Store::start();
+        let node = store.start_node(LIVE, if has_checkpoint { "100" } else { "600000" });
+        run_client(&node, &["create-table", "seats"]);
+        let position = put_row(&node, &["seats", "1", "1"]);
+        if has_checkpoint {
+            store.wait_for_checkpoint(&position);
+            wait_until("the first slot is collected", || {
+                put_row(&node, &["seats", "1", "1"]);
+                !store.list_paths("log").contains(&ObjectName::Slot(SlotNumber(0)).to_string())
+            });
+        }
+        wait_until("the node holds the lease", || store.list_paths("").contains(&"lease".to_owned()));
+        drop(node);
+        store.delete_object("database");
+        assert_node_refused(&store, "object database is missing");
+        for arguments in [&["verify"][..], &["restore", "--to", COPY, "--seal-source"]] {
+            store
+                .run_command(LIVE, arguments)
+                .expect_exit_code(1)
+                .expect_error("object database is missing; stop the nodes");
+        }
+        store.run_command(LIVE, &["restore", "--to", COPY]).expect_exit_code(0);
+        assert_eq!(scan_values(&store.start_node(COPY, "100"), &["seats"]), json!([1]));
+    }
 }
 
 #[test]
