@@ -23,7 +23,8 @@ use slotdb_format::ids::{DatabaseId, NodeId, Position};
 use slotdb_format::log::{EpochMode, LogCursor, LogHead, SealedBatch};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::segment::SegmentError;
-use slotdb_format::stored::lease::RENEWAL_INTERVAL;
+use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
+use slotdb_format::stored::lease::{RENEWAL_INTERVAL, encode_lease_without_holder};
 use slotdb_format::stored::witness::WitnessStatus;
 use slotdb_format::wire::{MIRROR_SLOT_INTERVAL, MirrorProgress};
 use slotdb_log::SlotPolicy;
@@ -154,15 +155,23 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
         }
     }
 
-    /// Reads the witness first, so that it does not compete with a promoter.
-    async fn take_over(&self, node_id: NodeId) -> Result<TakeoverResult<B>, StorageError> {
+    async fn require_attached_witness(&self) -> Result<(), StorageError> {
         let CopyTask { mirror, mirror_id, .. } = &self.task;
-        let (witness, newest) = futures::join!(read_witness(mirror), read_mirror_checkpoint(mirror, *mirror_id));
-        let is_attached = witness?
+        let is_attached = read_witness(mirror)
+            .await?
             .is_some_and(|(witness, _)| witness.mirror_id == *mirror_id && witness.status == WitnessStatus::Attached);
         if !is_attached && !is_planted(PlantedBug::MirrorCopyIgnoresView) {
             return Err(StorageError::InvalidArgument("the mirror has been promoted, removed or deleted".to_owned()));
         }
+        Ok(())
+    }
+
+    /// Reads the witness first, so that it does not compete with a promoter.
+    async fn take_over(&self, node_id: NodeId) -> Result<TakeoverResult<B>, StorageError> {
+        let CopyTask { mirror, mirror_id, .. } = &self.task;
+        let (attachment, newest) =
+            futures::join!(self.require_attached_witness(), read_mirror_checkpoint(mirror, *mirror_id));
+        attachment?;
         let newest = match newest {
             Ok(newest) if newest.record.cursor.epoch.is_some() => newest,
             Ok(_) | Err(StorageError::IncompleteCopy) => {
@@ -183,6 +192,7 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
     async fn copy_log(&self, mut epoch: MirrorEpoch<B>) -> Result<(), StorageError> {
         let (sender, mut receiver) = mpsc::channel(0);
         let mut reader = pin!(self.read_slots(epoch.get_writer().get_written_head(), sender));
+        let mut recorder = pin!(self.record_resume_slots());
         // For each slot and probe without a result, its start and a time of the leader before that.
         let (mut request_times, mut current_at) = (VecDeque::new(), None);
         let start_request = |request_times: &mut VecDeque<_>| {
@@ -216,6 +226,27 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
                     epoch.get_writer().start_probe(start_request(&mut request_times))
                 }
                 never = &mut reader => match never {},
+                never = &mut recorder => match never {},
+            }
+        }
+    }
+
+    /// Without this record, a mirror that has no running node and has lost its last slots looks like one that is complete.
+    /// Unlike a slot, the record would damage a later database in the prefix, so each write follows a read of the witness.
+    async fn record_resume_slots(&self) -> Infallible {
+        let (mirror, mut stored_slot) = (&self.task.mirror, None);
+        loop {
+            mirror.start_timer(RENEWAL_INTERVAL).await;
+            let resume_slot = self.progress.lock().cursor.map(|cursor| cursor.resume_slot);
+            if let Some(slot) = resume_slot.filter(|_| resume_slot != stored_slot)
+                && self.require_attached_witness().await.is_ok()
+            {
+                let chunks = vec![encode_lease_without_holder(slot, None)];
+                let request =
+                    StoreRequest::Put { name: ObjectName::ResumeSlot, chunks, condition: PutCondition::Overwrite };
+                if mirror.start_request(request).await == StoreResponse::Done {
+                    stored_slot = resume_slot;
+                }
             }
         }
     }

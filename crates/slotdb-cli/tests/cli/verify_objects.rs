@@ -51,6 +51,37 @@ fn verify_names_each_object_in_the_table_of_the_format() {
     }
 }
 
+/// Without a running node, the mirror has no lease that shows how far its log reached.
+#[test]
+fn lost_end_of_a_mirrors_log_fails_verify_and_promote() {
+    let store = Store::start();
+    let node = start_primary(&store);
+    run_client(&node, &["mirror", "set", "--mode", "sync"]);
+    let earlier_paths = store.list_paths("log");
+    let read_record =
+        || store.list_paths("").contains(&"resume-slot".to_owned()).then(|| store.read_object("resume-slot"));
+    // The first change may have been on its way before the listing.
+    for _ in 0..2 {
+        let record = read_record();
+        wait_until("the mirror records a later end of its log", || {
+            put_row(&node, &["seats", "1", "1"]);
+            read_record() != record
+        });
+    }
+    drop(node);
+    store.run_command(LIVE, &["verify"]).expect_exit_code(0);
+
+    let witness = store.read_object("witness");
+    store
+        .list_paths("log")
+        .iter()
+        .filter(|path| !earlier_paths.contains(path))
+        .for_each(|path| store.delete_object(path));
+    expect_problem(&store, "log/");
+    store.run_command(LIVE, &["promote"]).expect_exit_code(4).expect_error("log/");
+    assert_eq!(store.read_object("witness"), witness, "the promotion has ended the primary");
+}
+
 #[test]
 fn verify_fails_for_a_mirror_that_its_witnesses_keep_from_a_promotion() {
     use slotdb_checkpoint::CheckpointBucket;
