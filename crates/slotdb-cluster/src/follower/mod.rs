@@ -346,7 +346,7 @@ impl Follower {
             stream_deadline: (self.search.as_ref())
                 .map_or(Instant(0), |search| search.get_stream_deadline(&self.links, timeouts)),
             is_leader_slow: self.is_leader_slow(barrier_wait, has_pending_writes, timeouts),
-            has_session: self.session.is_some(),
+            has_session: self.session.as_ref().is_some_and(|session| self.links.get_address(session.link).is_some()),
             is_relayed: self.relay.has_subscription()
                 && (self.search.is_some() || !self.relay.is_unanswered(now, timeouts)),
             is_partitioned: self.is_partitioned,

@@ -35,7 +35,7 @@ const WARMING_INTERVAL: Duration = Duration::from_secs(1);
 const RELOAD_INTERVAL: Duration = Duration::from_millis(100);
 const CHECKPOINT_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Consecutive batches, of which the oldest are dropped past a size limit.
+/// Batches in order of position, of which the oldest are dropped past a size limit.
 #[derive(Default)]
 struct BatchQueue {
     batches: VecDeque<SealedBatch>,
@@ -44,8 +44,20 @@ struct BatchQueue {
 
 impl BatchQueue {
     fn push(&mut self, batch: SealedBatch, max_bytes: usize) {
+        self.insert_batch(batch);
+        self.drop_excess(max_bytes);
+    }
+
+    /// Returns the end of the batch before it, if there is one.
+    fn insert_batch(&mut self, batch: SealedBatch) -> Option<Position> {
+        let position = batch.get_head().position;
+        let index = self.batches.partition_point(|queued| queued.get_head().position <= position);
         self.byte_count += batch.get_memory_bytes();
-        self.batches.push_back(batch);
+        self.batches.insert(index, batch);
+        Some(self.batches[index.checked_sub(1)?].get_head().position)
+    }
+
+    fn drop_excess(&mut self, max_bytes: usize) {
         while self.batches.len() > 1 && (self.byte_count > max_bytes || self.batches.len() > MAX_QUEUED_BATCHES) {
             self.pop();
         }
@@ -77,6 +89,8 @@ pub(super) struct Replica {
     past_cursors: PastCursors,
     /// Streamed batches that wait for a gap to be read from the bucket.
     ahead: BatchQueue,
+    /// The highest position that was neither applied nor queued when the streamed batch after it arrived.
+    gap_end_position: Position,
     /// Applied batches whose verdicts have not been sent yet.
     unanswered: VecDeque<Arc<Batch>>,
     offered_checkpoint: Option<Checkpoint>,
@@ -117,6 +131,7 @@ impl Replica {
             backlog: BatchQueue::default(),
             past_cursors: PastCursors::default(),
             ahead: BatchQueue::default(),
+            gap_end_position: Position(0),
             unanswered: VecDeque::new(),
             offered_checkpoint: None,
             current_at: None,
@@ -140,8 +155,12 @@ impl Replica {
 
     /// Takes a batch that a leader, possibly this node, knows to be committed.
     pub fn accept_committed(&mut self, batch: SealedBatch) {
-        self.ahead.push(batch, self.tuning.backlog_bytes);
+        let previous_position = batch.encoded.header.previous_position;
+        if self.ahead.insert_batch(batch) < Some(previous_position) {
+            self.gap_end_position = self.gap_end_position.max(previous_position);
+        }
         self.apply_streamed();
+        self.ahead.drop_excess(self.tuning.backlog_bytes);
     }
 
     /// The head once the streamed batches that follow it are applied.
@@ -165,9 +184,11 @@ impl Replica {
         !self.has_led && self.current_at.is_none() && self.is_memory_above(self.tuning.max_replayed_state_bytes)
     }
 
-    /// Whether streamed batches wait for earlier ones, which their sender no longer had in memory.
+    /// Whether any streamed batch waits for earlier ones, which their sender no longer had in memory or the queue has dropped.
     pub fn has_stream_gap(&self) -> bool {
-        self.ahead.batches.front().is_some_and(|next| next.encoded.header.previous_position > self.state.get_position())
+        self.ahead.batches.front().is_some_and(|next| {
+            next.encoded.header.previous_position.max(self.gap_end_position) > self.state.get_position()
+        })
     }
 
     /// A layer is sealed only between steps, and a few small batches can reference more than a flush should hold in memory.

@@ -14,4 +14,5 @@ pub(crate) mod script;
 mod seals;
 mod segments;
 mod skipped_entries;
+mod stream_gaps;
 mod upgrades;
