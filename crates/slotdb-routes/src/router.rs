@@ -88,6 +88,10 @@ impl Router {
         result.expect("the first attempt has a result")
     }
 
+    fn has_peer_route(&self) -> bool {
+        self.selector.lock().get_access(self.clock.read_clock()).has_peer_route
+    }
+
     /// Without `first` it starts with a repeat, and returns `None` if none is allowed.
     async fn race_attempts<T, F: Future<Output = (Outcome, T)>>(
         self: &Arc<Self>,
@@ -107,7 +111,7 @@ impl Router {
         let mut attempts = FuturesUnordered::new();
         attempts.push(first.map(|attempt| attempt.run(start_attempt)).or_else(|| start_repeat(false, false))?);
         let (mut failure, mut delay) = (None, self.selector.lock().get_hedge_delay(request));
-        let (mut has_first_failed, mut has_direct_failed) = (false, false);
+        let (mut has_first_failed, mut has_direct_failed, mut has_repeated) = (false, false, false);
         loop {
             let (is_repeat_due, is_late) = match select(attempts.next(), self.clock.start_timer(delay)).await {
                 Either::Left((Some((value, attempt)), _)) if attempt.has_answer() => {
@@ -131,7 +135,16 @@ impl Router {
             if is_late && (attempts.len() > 1 || depends_on_peer) {
                 delay = delay.max((delay * 2).min(FAILURE_RETENTION / 4));
             }
-            match is_repeat_due.then(|| start_repeat(is_late, depends_on_peer)).flatten() {
+            let mut repeat = is_repeat_due.then(|| start_repeat(is_late, depends_on_peer)).flatten();
+            // The caller of a bulk request cancels its others at the first failure. Those on a working route must be
+            // answered before that, or the budget is never refunded and no detour begins.
+            let is_untried = is_repeat_due && repeat.is_none() && has_first_failed && !has_repeated;
+            if is_untried && request.is_bulk && self.has_peer_route() {
+                self.clock.start_timer(delay).await;
+                repeat = start_repeat(false, false);
+            }
+            has_repeated |= repeat.is_some();
+            match repeat {
                 Some(attempt) => attempts.push(attempt),
                 // The caller's next attempt must not wait for a silent peer.
                 None if has_first_failed || attempts.is_empty() => return failure.map(|value| (value, None)),
@@ -201,9 +214,12 @@ impl Drop for Attempt {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
-    use std::sync::atomic::AtomicU32;
     use std::sync::atomic::Ordering::Relaxed;
+    use std::sync::atomic::{AtomicU32, AtomicU64};
+    use std::task::Poll;
 
+    use futures::future::poll_fn;
+    use futures::stream::TryStreamExt;
     use slotdb_format::store::PutCondition;
     use slotdb_format::store_proxy::{BucketId, ProxyOperation, ProxyRequest};
 
@@ -225,6 +241,61 @@ mod tests {
         }
     }
 
+    /// The test sets its time, in microseconds.
+    #[derive(Clone, Default)]
+    struct ManualClock(Arc<AtomicU64>);
+
+    impl RouteClock for ManualClock {
+        fn read_clock(&self) -> Instant {
+            Instant(self.0.load(Relaxed))
+        }
+
+        fn start_timer(&self, duration: Duration) -> BoxFuture<'static, ()> {
+            let (clock, due_at) = (self.clone(), self.read_clock() + duration);
+            Box::pin(poll_fn(move |context| {
+                context.waker().wake_by_ref();
+                if clock.read_clock() >= due_at { Poll::Ready(()) } else { Poll::Pending }
+            }))
+        }
+    }
+
+    fn create_table_read(table_index: usize) -> RequestInfo {
+        let operation = ProxyOperation::Get { path: format!("tables/{table_index}"), range: None };
+        RequestInfo::new(&ProxyRequest { bucket_id: BucketId::Regional, is_bulk: true, operation })
+    }
+
+    #[test]
+    fn reads_that_their_first_failure_cancels_find_the_working_route() {
+        let (clock, attempt_count) = (ManualClock::default(), Cell::new(0));
+        let router = Router::new(clock.clone());
+        router.synchronize_node(["a"].into_iter());
+        let read_table = async |table_index| {
+            // A direct attempt hangs, or fails sooner than the peer answers.
+            let run_attempt = async |route| {
+                attempt_count.update(|count| count + 1);
+                let (duration_ms, outcome) = match route {
+                    Route::Direct if attempt_count.get() % 3 == 0 => (1000, Outcome::Failed),
+                    Route::Direct => (2 + table_index as u64 % 7, Outcome::Failed),
+                    Route::Peer(_) => (10, Outcome::Answered),
+                };
+                clock.start_timer(Duration::from_millis(duration_ms)).await;
+                (outcome, ())
+            };
+            router.execute_request(create_table_read(table_index), run_attempt).await.1.map(drop).ok_or(())
+        };
+        let failure_count = (0..50).position(|_| {
+            let mut reads = FuturesUnordered::from_iter((0..100).map(read_table)).try_collect::<()>();
+            let result = (0..).find_map(|_| {
+                clock.0.fetch_add(1000, Relaxed);
+                (&mut reads).now_or_never()
+            });
+            drop(reads);
+            clock.0.fetch_add(200_000, Relaxed);
+            result == Some(Ok(()))
+        });
+        assert!(matches!(failure_count, Some(0..=1)), "failure_count is {failure_count:?}");
+    }
+
     #[test]
     fn hedges_of_callers_and_repeats_of_the_router_share_one_budget() {
         let (router, attempt_count) = (Router::new(EagerClock::default()), Cell::new(0));
@@ -234,11 +305,9 @@ mod tests {
             pending::<(Outcome, ())>()
         };
         // Each of 100 unanswered reads is hedged twice.
-        let mut reads = Vec::from_iter((0..300).map(|index| {
-            let operation = ProxyOperation::Get { path: format!("tables/{}", index % 100), range: None };
-            let request = RequestInfo::new(&ProxyRequest { bucket_id: BucketId::Regional, is_bulk: true, operation });
-            router.execute_request(request, start_attempt).boxed_local()
-        }));
+        let mut reads = Vec::from_iter(
+            (0..300).map(|index| router.execute_request(create_table_read(index % 100), start_attempt).boxed_local()),
+        );
         assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
         assert!(router.get_counts().repeat_count > 0);
         assert_eq!(attempt_count.get(), 100 + 32);
