@@ -140,6 +140,8 @@ fn get_unexpired((delay, expires_at): (Duration, Instant), now: Instant) -> Dura
 pub(crate) struct Timeouts {
     /// The delays of each leader that this node has followed, and its own.
     delay: PeerDelay,
+    /// Only those of the leaders' messages.
+    message_delay: PeerDelay,
     /// The longest delay in the latest heartbeat. It covers the time before this node followed that leader.
     reported_delay: Duration,
     /// When that delay expires. Without its age, that counts from the first heartbeat with its value.
@@ -156,6 +158,7 @@ impl Timeouts {
     pub fn new(now: Instant) -> Self {
         Self {
             delay: PeerDelay::new(now),
+            message_delay: PeerDelay::new(now),
             reported_delay: Duration::ZERO,
             reported_until: now,
             put_latency: Duration::ZERO,
@@ -166,10 +169,20 @@ impl Timeouts {
 
     /// `delay` has just ended: a message of the leader was that late, or this node ran that late.
     pub fn record_delay(&mut self, now: Instant, delay: Duration) {
+        self.delay.record_delay(now, self.discount_backlog(now, delay));
+        self.backlog_until.take_if(|until| *until <= now);
+    }
+
+    /// A message of the leader was `delay` late, not counting this node's own stalls.
+    pub fn record_message_delay(&mut self, now: Instant, delay: Duration) {
+        self.message_delay.record_delay(now, self.discount_backlog(now, delay));
+        self.record_delay(now, delay);
+    }
+
+    fn discount_backlog(&self, now: Instant, delay: Duration) -> Duration {
         let is_backlog =
             delay <= MAX_SINGLE_DELAY && self.backlog_until.is_some_and(|until| now + BACKLOG_DURATION / 2 < until);
-        self.delay.record_delay(now, if is_backlog { Duration::ZERO } else { delay });
-        self.backlog_until.take_if(|until| *until <= now);
+        if is_backlog { Duration::ZERO } else { delay }
     }
 
     /// A new leader gets every node's resent writes and many new connections at once. For a while it may therefore be
@@ -235,6 +248,13 @@ impl Timeouts {
     /// How long after its scheduled time a message shows that the leader has failed.
     pub fn get_tolerance(&self) -> Duration {
         MIN_TOLERANCE + self.get_detection_delay() + self.get_backlog_allowance()
+    }
+
+    /// The tolerance before a pre-vote. It omits this node's own stalls, which are long while it catches up after a start.
+    /// The standby applies its own tolerance too.
+    pub fn get_vote_tolerance(&self) -> Duration {
+        self.message_delay.get_tolerance_for(self.message_delay.longest.max(self.reported_delay))
+            + self.get_backlog_allowance()
     }
 
     /// The part of the tolerance that observed delays have added.

@@ -38,7 +38,7 @@ pub(super) struct PingSchedule<'a> {
     pub position: Position,
     /// The link of a leader that is heard. The other links get only enough pings to stay open.
     pub leader_link: Option<PeerLink>,
-    /// The address of a leader that has been silent for its timeout.
+    /// The address of a leader that has been silent for long enough to send a pre-vote.
     pub silent_leader: Option<&'a str>,
     pub link_timeout: Duration,
 }

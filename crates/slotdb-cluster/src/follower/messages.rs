@@ -94,7 +94,7 @@ impl Follower {
             self.silence_started_at =
                 self.silence_started_at.min(now - (self.get_ping_interval() + timeouts.get_tolerance() / 2));
         } else if is_receiving && !matches!(message, PeerMessage::NotLeader { .. }) {
-            timeouts.record_delay(now, now - (self.silence_started_at + self.get_ping_interval()));
+            timeouts.record_message_delay(now, now - (self.silence_started_at + self.get_ping_interval()));
             (self.silence_started_at, self.search) = (now, None);
         }
         if let (

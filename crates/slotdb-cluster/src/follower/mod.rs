@@ -330,11 +330,14 @@ impl Follower {
             return Some(plan);
         }
         let acquisition_at = self.run_search(now, clock, timeouts, replica, effects);
-        let voter = self.succession.as_ref().filter(|succession| is_silent && succession.rank.is_some());
+        let vote_at = self.silence_started_at + self.get_ping_interval() + timeouts.get_vote_tolerance();
+        // The pre-vote of rank 0 starts the turn of rank 1, so it must not precede its own takeover.
+        let is_voting = is_silent || (self.get_rank() > Some(0) && effects.poll_deadline(now, vote_at));
+        let voter = self.succession.as_ref().filter(|succession| is_voting && succession.rank.is_some());
         let schedule = PingSchedule {
             interval: self.get_ping_interval(),
             position: replica.state.get_position(),
-            leader_link: self.get_responsive_session().map(|session| session.link),
+            leader_link: self.get_responsive_session().filter(|_| !is_voting).map(|session| session.link),
             silent_leader: voter.map(|succession| succession.leader_address.as_str()),
             link_timeout: LINK_TIMEOUT + timeouts.get_detection_delay(),
         };

@@ -12,7 +12,7 @@ use slotdb_format::wire::NodeRole;
 
 use super::script::{LEADER, OTHER, OWN_ADDRESS, Peer, Script, create_cursor, encode_lease};
 use crate::wire::PeerMessage;
-use crate::{Input, NodeTuning, PeerLink};
+use crate::{Input, NodeTuning, Output, PeerLink};
 
 const AS_ONLY_FOLLOWER: &[&str] = &[OWN_ADDRESS];
 const AS_STANDBY: &[&str] = &[OWN_ADDRESS, OTHER];
@@ -231,18 +231,19 @@ fn restarted_leader_counts_its_start_up_and_takes_over_without_the_lease() {
 
 #[test]
 fn restarted_follower_counts_its_start_up_unless_the_holder_of_the_lease_runs() {
+    let cases = [(Peer::Stopped, 0), (Peer::Stopped, 3000), (Peer::Following, 3000)];
     for stall_ms in [0, 35] {
-        for (holder, startup_ms, min_ms, max_ms) in
-            [(Peer::Stopped, 0, 210, 360), (Peer::Stopped, 3000, 120, 250), (Peer::Following, 3000, 210, 360)]
-        {
+        let durations_ms = cases.map(|(holder, startup_ms)| {
             let mut script = Script::with_startup(NodeTuning::default(), startup_ms);
             script.store_object(ObjectName::Lease, encode_lease(script.get_now().instant, true));
             script.set_peer(LEADER, holder);
             script.run_for(1);
             script.stall_node(stall_ms);
-            script.expect_takeover(min_ms..=max_ms);
+            let duration_ms = script.wait_for_takeover(10_000).expect("the node takes over");
             assert_eq!(script.put_names[0], ObjectName::Lease);
-        }
+            duration_ms
+        });
+        assert!(matches!(durations_ms, [251..=360, 120..=250, 251..=360]), "{durations_ms:?} for stall_ms {stall_ms}");
     }
 }
 
@@ -307,6 +308,39 @@ fn own_stall_is_not_the_silence_of_the_leader() {
     script.set_peer(LEADER, Peer::Paused);
     script.stall_node(200);
     assert_eq!(script.wait_for_takeover(40), None);
+}
+
+/// The time from the leader's pause to the node's first pre-vote. `delay_node` has just run three times.
+fn measure_pre_vote_ms(followers: &'static [&'static str], delay_node: fn(&mut Script)) -> usize {
+    let mut script = Script::new_follower(followers);
+    for _ in 0..3 {
+        delay_node(&mut script);
+        script.run_for(1000);
+    }
+    script.fail_leader(Peer::Paused);
+    let is_before_vote = |_: &usize| {
+        script.stall_node(1);
+        script.node.handle_timeout(script.get_now());
+        !std::iter::from_fn(|| script.node.poll_output())
+            .any(|output| matches!(output, Output::Send { message: PeerMessage::PreVote { .. }, .. }))
+    };
+    (0..1000).take_while(is_before_vote).count()
+}
+
+#[test]
+fn own_stalls_delay_only_the_pre_vote_of_rank_0() {
+    let durations_ms = [AS_RANK_1, AS_STANDBY].map(|rank| measure_pre_vote_ms(rank, |script| script.stall_node(100)));
+    assert!(matches!(durations_ms, [40..=55, 140..=400]), "{durations_ms:?}");
+}
+
+#[test]
+fn late_messages_of_the_leader_delay_a_pre_vote() {
+    let duration_ms = measure_pre_vote_ms(AS_RANK_1, |script| {
+        script.set_peer(LEADER, Peer::Paused);
+        script.run_for(100);
+        script.set_peer(LEADER, Peer::Leading { followers: AS_RANK_1 });
+    });
+    assert!((130..=400).contains(&duration_ms), "after {duration_ms} ms");
 }
 
 #[test]
