@@ -526,8 +526,6 @@ impl MirrorRun {
         self.check_promoted_database()?;
         self.simulation.run_for(REGION_OUTAGE)?;
         self.check_old_primary(ending)?;
-        // Its clients would repeat their refused resolves without a delay, for as long as the purge takes.
-        self.simulation.inject_fault(Fault::Node(Target::AllNodes, kill));
         self.wait_for_purge()
     }
 
