@@ -53,6 +53,10 @@ pub struct TimeModel {
     store_offset_ms: i64,
     previous_offsets: Vec<PreviousOffset>,
     has_node_started: bool,
+    /// The widest sample of the store's clock at any start of a node.
+    start_uncertainty_ms: i64,
+    /// A node has started or taken over at cluster version 4 after a clock was wrong.
+    is_fault_undated: bool,
 }
 
 impl TimeModel {
@@ -88,6 +92,7 @@ impl TimeModel {
     ) {
         let uncertainty_ms = STORE_RESOLUTION_MS + (sample.answered_at - sample.sent_at).as_millis() as i64;
         self.has_node_started = true;
+        self.start_uncertainty_ms = self.start_uncertainty_ms.max(uncertainty_ms);
         if self.origin_offset_ms.is_none() {
             self.origin_uncertainty_ms = self.origin_uncertainty_ms.max(uncertainty_ms);
         }
@@ -113,6 +118,11 @@ impl TimeModel {
         }
     }
 
+    /// At cluster version 4 nothing stores when a clock became wrong, so a node that resumes later may refuse every time.
+    pub fn record_resumption_without_clock_log(&mut self) {
+        self.is_fault_undated |= self.first_fault_at.is_some();
+    }
+
     /// A log time that is ahead has expired rows early.
     pub(super) fn check_batch_time(&mut self, now: Instant, time: Timestamp) -> CheckResult {
         if self.origin_offset_ms.is_none() {
@@ -129,7 +139,7 @@ impl TimeModel {
 
     /// Whether no leader's clock may have shown `time` by `instant`.
     pub(super) fn is_ahead(&self, instant: Instant, time: Timestamp) -> bool {
-        -self.get_lag_ms(instant, time) > self.get_max_error_ms()
+        -self.get_lag_ms(instant, time) > self.get_promised_error_ms()
     }
 
     /// `last_started_at` is the latest start of a write in the batch. A `time` before that shortens the write's TTL.
@@ -141,7 +151,7 @@ impl TimeModel {
 
     /// A read as of `time` has succeeded. As a real time, it must select the writes around that time.
     pub(super) fn check_accepted_time(&self, time: Timestamp) -> CheckResult {
-        let max_error_ms = self.get_max_error_ms() + self.common_step_ms;
+        let max_error_ms = self.get_promised_error_ms() + self.common_step_ms;
         let (selected, omitted) = self.batches.split_at(self.batches.partition_point(|batch| batch.0 <= time));
         if let Some((.., started_at)) = selected.last() {
             let error_ms = get_true_timestamp(*started_at).get_offset_ms(time);
@@ -157,7 +167,8 @@ impl TimeModel {
     /// A read as of `time` was refused for the leader's clocks. One of them must have been wrong by then.
     pub fn check_refused_time(&self, time: Timestamp) -> CheckResult {
         let is_after_fault = |fault_at| self.get_lag_ms(fault_at, time) <= self.get_max_lag_ms(fault_at);
-        require!(self.first_fault_at.is_some_and(is_after_fault), Expiry, "no clock was wrong at the refused {time:?}");
+        let is_allowed = self.is_fault_undated || self.first_fault_at.is_some_and(is_after_fault);
+        require!(is_allowed, Expiry, "no clock was wrong at the refused {time:?}");
         Ok(())
     }
 
@@ -199,6 +210,12 @@ impl TimeModel {
         };
         let restart_lag_ms = if missed_ms == 0 { 0 } else { missed_ms + origin_error_ms + ROUNDING_ERROR_MS };
         self.get_max_error_ms().max(restart_lag_ms)
+    }
+
+    /// With one wrong clock, the guarantees bound an early expiry and the error of an accepted time. They bound no lag.
+    fn get_promised_error_ms(&self) -> i64 {
+        let promised_ms = MAX_SKEW_MS + ROUNDING_ERROR_MS + self.start_uncertainty_ms;
+        if self.wrong_clocks.len() == 1 { promised_ms.min(self.get_max_error_ms()) } else { self.get_max_error_ms() }
     }
 
     fn get_max_error_ms(&self) -> i64 {

@@ -35,6 +35,8 @@ pub struct ClientSettings {
     pub reports_clock: bool,
     pub limits: ClientLimits,
     pub timeout: Duration,
+    /// That of a request which is repeated until it succeeds.
+    pub required_timeout: Duration,
     /// The longest time between two new operations.
     pub max_interval_ms: u64,
 }
@@ -48,6 +50,7 @@ impl ClientSettings {
             reports_clock: true,
             limits: ClientLimits::default(),
             timeout: DEFAULT_TIMEOUT,
+            required_timeout: Duration::from_secs(5),
             max_interval_ms: 30,
         }
     }
@@ -204,7 +207,8 @@ impl ClientProcess {
 
     fn start_step(&mut self, step: Step, context: &mut Context) -> CheckResult {
         // A short timeout makes unknown outcomes frequent, but must not starve a step that has to succeed.
-        let timeout = if step.continuation.is_required() { Duration::from_secs(5) } else { self.settings.timeout };
+        let timeout =
+            if step.continuation.is_required() { self.settings.required_timeout } else { self.settings.timeout };
         let started = match self.client.start_request(context.environment.get_time(), step.request.clone(), timeout) {
             Ok(started) => started,
             Err(error) => return self.continue_step(step, Err(error), context),

@@ -1,5 +1,6 @@
 //! The end of a run: all faults stop, and the cluster must then make progress and lose nothing.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use slotdb_client::Request;
@@ -18,6 +19,8 @@ use crate::workload::{
 
 /// How long a healthy cluster may take for one phase of the checks.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
+/// The full scans and the last checkpoint get at most this much more, so compactions that never end hide no stall.
+const MAX_TABLE_TRANSFER_DURATION: Duration = PROGRESS_TIMEOUT;
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A resolve takes a PUT of the abort list, a listing and a commit, each of which may wait for the previous one.
 const PUTS_PER_ROUND: u32 = 4;
@@ -58,7 +61,7 @@ impl Simulation {
             Ok(inbox.first().map(|object| format!("{} was not deleted", object.path)))
         })?;
         self.context.oracle.check_folded(Instant(0), Duration::ZERO)?;
-        self.run_scripts(node_indexes, |_| list_full_scans())?;
+        self.run_full_scans(node_indexes)?;
 
         self.wait_for_checkpoint(healed_position)?;
 
@@ -68,7 +71,7 @@ impl Simulation {
             NodeFault::Kill { downtime: PROGRESS_TIMEOUT * 2, closes_sockets: true },
         ));
         self.machines[0].pause_process(Duration::ZERO, &mut self.context);
-        self.run_scripts(0..1, |_| list_full_scans())?;
+        self.run_full_scans(0..1)?;
         if self.scenario.is_erasure_checked {
             self.check_erasure(self.context.oracle.get_position())?;
         }
@@ -165,6 +168,26 @@ impl Simulation {
         self.wait_for_clients(|index, _| index >= first_client_index)
     }
 
+    /// The clients have no timeout within the check's, so they do not abandon a scan that advances.
+    fn run_full_scans(&mut self, node_indexes: Range<usize>) -> CheckResult {
+        let first_client_index = self.clients.len();
+        for node_index in node_indexes {
+            let required_timeout = PROGRESS_TIMEOUT + MAX_TABLE_TRANSFER_DURATION;
+            let settings = ClientSettings { required_timeout, ..ClientSettings::new_pinned(node_index) };
+            self.add_client(settings, Workload::new_scripted(list_full_scans()));
+        }
+        self.run_for(Duration::from_millis(1))?;
+        self.exclude_table_transfers(|simulation| simulation.wait_for_clients(|index, _| index >= first_client_index))
+    }
+
+    /// The timeout of `wait` does not run while a node transfers a table for the first time.
+    fn exclude_table_transfers(&mut self, wait: impl FnOnce(&mut Self) -> CheckResult) -> CheckResult {
+        self.context.oracle.table_transfers = Some(Default::default());
+        let result = wait(self);
+        self.context.oracle.table_transfers = None;
+        result
+    }
+
     /// How long a new client of the node waits for the verdict of a write.
     pub fn measure_write(&mut self, node_index: usize) -> CheckResult<Duration> {
         let (started_at, order_id) = (self.get_time(), -1 - self.clients.len() as i64);
@@ -173,9 +196,11 @@ impl Simulation {
     }
 
     pub(super) fn wait_for_checkpoint(&mut self, expected: Position) -> CheckResult {
-        self.wait_until(|simulation| {
-            let position = simulation.context.oracle.get_checkpoint_position();
-            Ok((position < expected).then(|| format!("the checkpoint is at {position}, before {expected}")))
+        self.exclude_table_transfers(|simulation| {
+            simulation.wait_until(|simulation| {
+                let position = simulation.context.oracle.get_checkpoint_position();
+                Ok((position < expected).then(|| format!("the checkpoint is at {position}, before {expected}")))
+            })
         })
     }
 
@@ -201,7 +226,12 @@ impl Simulation {
         while let Some(wait_reason) = find_wait_reason(self)? {
             let clients = self.clients.iter().zip(&round_counts);
             let finished_counts = clients.map(|(client, count)| count.saturating_sub(client.count_queued_rounds()));
-            let timeout = PROGRESS_TIMEOUT + round_duration * finished_counts.max().unwrap_or(0) as u32;
+            let transfers = self.context.oracle.table_transfers.as_ref();
+            let transfer_duration =
+                transfers.map_or(Duration::ZERO, |transfers| transfers.get_duration(self.get_time()));
+            let timeout = PROGRESS_TIMEOUT
+                + round_duration * finished_counts.max().unwrap_or(0) as u32
+                + transfer_duration.min(MAX_TABLE_TRANSFER_DURATION);
             if self.get_time() - started_at >= timeout {
                 fail!(Progress, "after {timeout:?} without new faults, {wait_reason}");
             }

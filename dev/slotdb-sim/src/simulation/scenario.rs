@@ -349,6 +349,7 @@ fn draw_client_settings(node_count: usize, random: &mut Random) -> ClientSetting
         },
         timeout: Duration::from_millis(random.choose(&[100, 500, 3000, 10_000])),
         max_interval_ms: random.choose(&[25, 60, 60, 400]),
+        ..ClientSettings::new_pinned(0)
     };
     ClientSettings { reports_clock: settings.timeout.subsec_millis() == 0, ..settings }
 }

@@ -62,6 +62,29 @@ fn assert_refused_after_restart(simulation: &mut Simulation, lagging_time: Times
     assert!(!is_time_accepted(simulation, lagging_time), "lagging_time selects a write that started 3 s later");
 }
 
+/// A single node cannot tell which clock is wrong, and it restarts while they differ.
+fn assert_earlier_time_is_accepted_after_restart(version: ClusterVersion) {
+    let mut simulation = start_cluster(1, version);
+    let right_time = get_true_timestamp(simulation.get_time());
+    simulation.run_for(10 * SECOND).unwrap();
+    simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: DAY_MS });
+    simulation.run_for(5 * SECOND).unwrap();
+    kill_all_nodes(&mut simulation, SECOND);
+    simulation.run_for(5 * SECOND).unwrap();
+    assert!(is_time_accepted(&mut simulation, right_time), "a time from before the wrong clock is refused");
+}
+
+#[test]
+fn time_before_a_wrong_clock_is_accepted_after_a_restart() {
+    assert_earlier_time_is_accepted_after_restart(V5);
+}
+
+#[test]
+#[should_panic(expected = "a time from before the wrong clock is refused")]
+fn known_issue_time_before_a_wrong_clock_is_accepted_after_a_restart_at_version_4() {
+    assert_earlier_time_is_accepted_after_restart(V4);
+}
+
 #[test]
 fn lag_is_refused_after_a_restart_at_each_cluster_version() {
     for version in [V4, V5] {
