@@ -61,7 +61,7 @@ One replay takes 1.4 s, at the bucket's limit of GETs, because it reads every sl
 | Takeover | 92 / 135 | 83 / 143 | One slowest PUT and a GET, about 80 |
 
 **The target of 200 / 300 is missed.** The follower that restarted 3 s earlier has a timeout of 107 to 305 ms, against 53 to 121 at the standby, and the standby needs its pre-vote.
-The next step is a pre-vote that ignores the voter's own stalls; it was not built. Beyond silence and takeover, the slowest hold has 100 to 140 ms in a first fault and up to 450 in later ones, which were not traced.
+A [pre-vote that ignores the voter's own stalls](bugs/restarted-follower-votes-late.md) came later, and was not measured at peak. Beyond silence and takeover, the slowest hold has 100 to 140 ms in a first fault and up to 450 in later ones, which were not traced.
 
 ## Left
 
