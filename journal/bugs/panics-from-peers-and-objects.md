@@ -1,4 +1,4 @@
-# A job, a peer's message or a stored object could stop a node (5.11, in part)
+# A job, a peer's message or a stored object could stop a node (5.11)
 
 Found by a reviewer, a model, by reading. No correct node sends or stores any of these.
 
@@ -10,4 +10,26 @@ Found by a reviewer, a model, by reading. No correct node sends or stores any of
 
 **Cost.** One comparison for each separated value of a transaction.
 
-**What remains.** Durations from a peer are multiplied without a limit. A batch whose time decreases, or a malformed value of a reserved keyspace, panics at each start if its checksum is valid. The fuzz targets do not cover these inputs.
+## The rest
+
+The review had named durations, a decreasing batch time and malformed reserved values. A new fuzzer, `mutations`, replaces one number of a message, a job or a GET's response in a running simulation. Before the fixes, it found over 50 panics in
+300 seeds of peer messages, and one seed exhausted the memory.
+
+| Input | Panic | Fix |
+|---|---|---|
+| A duration of a heartbeat, ping or load report | Its multiplication | It is clamped to an hour when it is decoded |
+| A count of clients or followers, a counter of 2^64 - 1, the sizes and times of retained checkpoints | An overflow, in debug builds | Saturating arithmetic. An offset between two times is clamped |
+| A clock vote for a request in the future | An inverted range in `clamp` | It is ignored |
+| A heartbeat's next slot | A takeover queued a request for each slot below it | A guess over 65,536 slots past the known ones is ignored |
+| A resume slot of 2^64 - 1, a window of over 1,024, an inverted or huge byte range | An assertion, a slice or an allocation | They do not decode |
+| A batch whose time decreases | An assertion in the state, at each start | The slot or archive is damaged, and a stream's batch is not applied |
+| A malformed key or value of a reserved keyspace | Its decoder, wherever it was used | `reserved_records` validates each batch as it is decoded, and each read of a table |
+
+Making the twenty decoders of reserved values fallible was rejected: those in the sequencer and in `apply_batch` have no way to report an error.
+
+**Tests.** The module `mutations`, `check_batch` in the decoders' property tests, the module `reserved_records` and `batch_with_a_decreasing_time_is_damaged`.
+
+**Cost.** Each reserved record is decoded once more, and a read of a checkpoint has one more indirect call. Not timed.
+
+**Limits.** A false message that is well formed, such as a wrong cursor, is still believed. The fuzzer does not reach the contents of table blocks or the real proxy of store requests.
+A takeover does not validate the reserved records of the zonal batches that it recovers.

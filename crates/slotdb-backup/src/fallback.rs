@@ -192,7 +192,7 @@ async fn read_verified_parent(
     let uncopied_batches = if source.is_regional_only { UncopiedBatches::Ignore } else { UncopiedBatches::Include };
     let mut scanner = LogScanner::new(source.clone(), parent.cursor, uncopied_batches);
     let mut head = parent.cursor.head;
-    while let Some(batch) = scanner.read_batch().await?.filter(|batch| batch.encoded.header.extends(&head)) {
+    while let Some(batch) = scanner.read_batch().await?.filter(|batch| batch.encoded.header.is_valid_successor(&head)) {
         head = batch.get_head();
         if head.position >= floor.checkpoint_position {
             return Ok((parent, head));

@@ -76,9 +76,11 @@ impl Retention {
                 && Some(checkpoint.cursor.head.position) > pinned_position
                 && history.checkpoints.last().is_some_and(|previous| {
                     let next = &checkpoints[index + 1];
-                    let max_bytes = self.replay_bytes.max((history.log_bytes - next.log_bytes) / AGE_DIVISOR);
-                    next.log_bytes - previous.log_bytes <= max_bytes
-                        && next.cursor.head.time.0 - previous.cursor.head.time.0 <= history_ms / MIN_INTERVAL_COUNT
+                    let max_bytes =
+                        self.replay_bytes.max(history.log_bytes.saturating_sub(next.log_bytes) / AGE_DIVISOR);
+                    next.log_bytes.saturating_sub(previous.log_bytes) <= max_bytes
+                        && next.cursor.head.time.0.saturating_sub(previous.cursor.head.time.0)
+                            <= history_ms / MIN_INTERVAL_COUNT
                 });
             history.checkpoints.extend((!is_redundant).then_some(*checkpoint));
         }
@@ -100,11 +102,11 @@ impl Retention {
         let (first_ms, second_ms) = (first.cursor.head.time.0, second.cursor.head.time.0);
         // Checkpoint 0 has no time.
         let has_outage = first_ms > 0
-            && second_ms - first_ms > MIN_OUTAGE_MS
+            && second_ms.saturating_sub(first_ms) > MIN_OUTAGE_MS
             && second.cursor.head.position > first.cursor.head.position.next();
         let has_gap = first.base_id.is_some() || second.number > first.number.next() || has_outage;
         // Writing the checkpoint may take the other half of the interval.
-        let is_due = first_ms.max(searched_time.0) + interval_ms / 2 <= start_ms && start_ms < second_ms;
+        let is_due = first_ms.max(searched_time.0).saturating_add(interval_ms / 2) <= start_ms && start_ms < second_ms;
         (has_gap && is_due && second_ms - first_ms > interval_ms).then_some(Timestamp(start_ms))
     }
 

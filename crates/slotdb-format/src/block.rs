@@ -59,7 +59,9 @@ pub struct SeparatedRecord {
 /// A part of an object.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Extent {
+    #[serde(deserialize_with = "crate::codec::deserialize_offset")]
     pub offset: u64,
+    #[serde(deserialize_with = "crate::codec::deserialize_offset")]
     pub length: u64,
     #[serde(with = "postcard::fixint::le")]
     pub checksum: u64,

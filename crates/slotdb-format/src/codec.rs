@@ -8,9 +8,10 @@
 //! ```
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use bytes::{Buf, Bytes};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,6 +27,8 @@ pub const MAX_FORMAT_VERSION: u16 = 6;
 const MAGIC: &[u8; 4] = b"SLDB";
 pub const PREFIX_BYTES: usize = 11;
 const CHECKSUM_BYTES: usize = 8;
+/// The limit of one PUT to S3.
+const MAX_OBJECT_BYTES: u64 = 5 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ObjectKind {
@@ -101,6 +104,19 @@ pub(crate) fn deserialize_shared<'a, D: Deserializer<'a>>(deserializer: D) -> Re
         Some(input) => <&[u8]>::deserialize(deserializer).map(|field| input.slice_ref(field)),
         None => Bytes::deserialize(deserializer),
     })
+}
+
+/// Deserializes an offset or a length within an object. Its reader adds two of them, and allocates a length.
+pub fn deserialize_offset<'a, D: Deserializer<'a>>(deserializer: D) -> Result<u64, D::Error> {
+    let offset = Some(u64::deserialize(deserializer)?).filter(|offset| *offset <= MAX_OBJECT_BYTES);
+    offset.ok_or_else(|| D::Error::custom("an offset is past the size of any object"))
+}
+
+/// As [`deserialize_offset`], for both ends of a range.
+pub fn deserialize_byte_range<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Range<u64>, D::Error> {
+    let range = Some(Range::<u64>::deserialize(deserializer)?);
+    let range = range.filter(|range| range.start <= range.end && range.end <= MAX_OBJECT_BYTES);
+    range.ok_or_else(|| D::Error::custom("a byte range is inverted, or past the size of any object"))
 }
 
 /// Decodes the value at the start of `bytes`. Returns it and the bytes after it.

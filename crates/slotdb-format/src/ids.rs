@@ -14,7 +14,7 @@ macro_rules! define_counter {
         impl $name {
             #[must_use]
             pub const fn next(self) -> Self {
-                Self(self.0 + 1)
+                Self(self.0.saturating_add(1))
             }
         }
 

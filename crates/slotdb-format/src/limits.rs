@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+/// The most slots that a leader may have started past its first unconfirmed one.
+pub const MAX_WINDOW: u32 = 1024;
 /// Encoded size of a row key.
 pub const MAX_KEY_BYTES: usize = 2048;
 pub const MAX_KEY_PARTS: usize = 16;

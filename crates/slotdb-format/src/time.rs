@@ -60,9 +60,11 @@ pub struct Timestamp(pub u64);
 impl Timestamp {
     pub const MAX: Self = Self(u64::MAX);
 
-    /// How far this time is after `origin`; negative if it is before.
+    /// How far this time is after `origin`; negative if it is before. The result is clamped to millions of years, so
+    /// that sums of offsets do not overflow, whatever times a peer or a stored object gives.
     pub fn get_offset_ms(self, origin: Self) -> i64 {
-        self.0.wrapping_sub(origin.0).cast_signed()
+        let distance_ms = self.0.abs_diff(origin.0).min(1 << 57).cast_signed();
+        if self < origin { -distance_ms } else { distance_ms }
     }
 
     pub fn add_offset_ms(self, offset_ms: i64) -> Self {

@@ -14,6 +14,7 @@ use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse};
 use slotdb_format::stored::lease::decode_complete_below;
 use slotdb_format::time::Instant;
 use slotdb_log::{LogError, LogReader, LogTail, ReaderEvent, ReaderTag};
+use slotdb_txn::decode_batch;
 
 use crate::ports::HistoryBucket;
 
@@ -180,7 +181,7 @@ impl<B: HistoryBucket> LogScanner<B> {
             }
             let next_batch = self.reader.tail.find_batch_after(self.get_cursor().head);
             self.last_slot_number = next_batch.map(|(slot_number, _)| slot_number);
-            if let Some(batch) = self.reader.tail.poll_committed()? {
+            if let Some(batch) = self.reader.tail.poll_committed_with(|encoded| decode_batch(encoded.clone()))? {
                 self.zonal_timer.iter_mut().for_each(|timer| timer.has_progress = true);
                 return Ok(Some(batch));
             }
@@ -307,5 +308,5 @@ impl<B: HistoryBucket> LogScanner<B> {
 fn decode_zonal_batch(batch: EncodedBatch) -> Result<SealedBatch, StorageError> {
     let BatchHeader { epoch_id, zonal_slot, .. } = batch.header;
     let name = ObjectName::Zonal { bucket_id: ZonalBucketId(0), epoch_id, slot_number: zonal_slot.unwrap_or_default() };
-    batch.decode().map_err(|source| StorageError::Damaged { path: name.to_string(), source })
+    decode_batch(batch).map_err(|source| StorageError::Damaged { path: name.to_string(), source })
 }

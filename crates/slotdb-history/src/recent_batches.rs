@@ -125,6 +125,6 @@ impl EvictedRange {
             return Ok(None);
         }
         let encoded = slot.get_batches().iter().find(|batch| batch.header.head.position >= position);
-        encoded.map(|encoded| Ok(encoded.clone().decode().map_err(to_error)?.batch)).transpose()
+        encoded.map(|encoded| Ok(slotdb_txn::decode_batch(encoded.clone()).map_err(to_error)?.batch)).transpose()
     }
 }

@@ -91,7 +91,7 @@ impl LogTail {
 
     /// Accepts a batch that another source knows to be committed, if it is the next one.
     pub fn accept_committed(&mut self, batch: &SealedBatch) -> bool {
-        let is_next = batch.encoded.header.extends(&self.cursor.head);
+        let is_next = batch.encoded.header.is_valid_successor(&self.cursor.head);
         if is_next {
             self.cursor.head = batch.get_head();
         }
@@ -127,8 +127,11 @@ impl LogTail {
             self.advance_resume_slot(true)?;
             return Ok(None);
         };
-        let batch =
-            decode(encoded).map_err(|source| LogError::Damaged { name: ObjectName::Slot(slot_number), source })?;
+        let result = match encoded.header.is_valid_successor(&self.cursor.head) {
+            true => decode(encoded),
+            false => Err(DecodeError::Malformed("a batch has an earlier log time than its predecessor".to_owned())),
+        };
+        let batch = result.map_err(|source| LogError::Damaged { name: ObjectName::Slot(slot_number), source })?;
         self.cursor.head = batch.get_head();
         self.advance_resume_slot(false)?;
         Ok(Some(batch))
@@ -384,6 +387,21 @@ mod tests {
         let epoch_id = EpochId { claim_slot: SlotNumber(claim_slot), node_id: NodeId(1) };
         let entries = (0..entry_count).map(|_| Entry { origin: None, effects: Default::default() });
         SealedBatch::seal(epoch_id, previous, Timestamp(1), entries.collect::<Vec<_>>())
+    }
+
+    #[test]
+    fn batch_with_a_decreasing_time_is_damaged() {
+        let start = LogHead { time: Timestamp(2), ..LogHead::default() };
+        let batch = create_batch(0, LogHead::default(), 1);
+        let mut tail = LogTail::new(LogCursor { head: start, ..LogCursor::default() });
+        assert!(!tail.accept_committed(&batch));
+
+        let (slot_number, epoch_id) = (SlotNumber(1), batch.encoded.header.epoch_id);
+        let header = EpochHeader { slot_number, epoch_id, window: 1, complete_below: slot_number };
+        let mut tail = LogTail::new(LogCursor { head: start, ..LogCursor::default() });
+        tail.insert_slot(slot_number, Arc::new(Slot::Data { header, batches: vec![batch.encoded] }));
+        let result = tail.poll_committed();
+        assert!(matches!(result, Err(LogError::Damaged { name: ObjectName::Slot(SlotNumber(1)), .. })), "{result:?}");
     }
 
     #[test]

@@ -33,6 +33,8 @@ pub const SEAL_FENCE_INTERVAL: Duration = Duration::from_secs(2);
 /// Catching up on a log with a small window needs this many requests in flight too.
 const MIN_CONCURRENT_SLOTS: usize = 128;
 pub(crate) const MAX_MARGIN: u64 = 1024;
+/// A guess of the old leader's progress that is further past the known slots is ignored.
+const MAX_UNREAD_SLOTS: u64 = 1 << 16;
 /// Every verdict of a new leader waits for the floor, so this many GETs race.
 const FLOOR_READ_COPIES: usize = 3;
 
@@ -144,6 +146,9 @@ impl Takeover {
     /// `started_below` and `margin` are guesses that only affect speed.
     pub fn new(tail: &LogTail, started_below: SlotNumber, margin: u64) -> Self {
         let resume_slot = tail.get_cursor().resume_slot;
+        // It comes from a peer, and each slot below it gets a fence.
+        let started_below =
+            if started_below <= tail.get_end_slot() + MAX_UNREAD_SLOTS { started_below } else { SlotNumber(0) };
         let mut takeover = Self {
             started_below,
             next_slot: resume_slot,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use slotdb_format::cluster_version::CATALOG_KEYSPACE;
-use slotdb_format::codec::{decode_value, encode_value};
+use slotdb_format::codec::{DecodeError, decode_value, encode_value};
 use slotdb_format::ids::{KeyspaceId, Position, WriterId};
 use slotdb_format::log::{Effect, StateKey, StoredOutcome, StoredValue};
 use slotdb_format::model::Value;
@@ -109,8 +109,18 @@ pub(super) fn encode_stored_value<T: Serialize>(value: &T) -> StoredValue {
     StoredValue::Live { value: Value::Bytes(encode_value(value).into()), expires_at: None }
 }
 
-/// Panics on a value that [`encode_stored_value`] did not produce; stored data is checksummed and versioned.
+/// For a value that [`encode_stored_value`] has produced, or that [`crate::reserved_records`] has validated.
 pub(super) fn decode_stored_value<T: DeserializeOwned>(stored: &StoredValue) -> T {
-    let StoredValue::Live { value, .. } = stored else { panic!("a reserved keyspace holds a tombstone") };
-    decode_value(value.as_bytes()).expect("a value in a reserved keyspace has that keyspace's type")
+    try_decode_stored_value(stored).expect("a value in a reserved keyspace is validated when it is read")
+}
+
+pub(super) fn try_decode_stored_value<T: DeserializeOwned>(stored: &StoredValue) -> Result<T, DecodeError> {
+    decode_value(get_stored_bytes(stored)?)
+}
+
+pub(super) fn get_stored_bytes(stored: &StoredValue) -> Result<&[u8], DecodeError> {
+    match stored {
+        StoredValue::Live { value, .. } => Ok(value.as_bytes()),
+        StoredValue::Tombstone => Err(DecodeError::Malformed("a reserved keyspace holds a tombstone".to_owned())),
+    }
 }

@@ -1,7 +1,7 @@
 //! The properties of the decoders on arbitrary bytes, shared by the property tests and the fuzz target.
 //!
-//! No input may panic. Whatever decodes must survive a round trip, and a request that passes
-//! validation must be safe to evaluate.
+//! No input may panic. Whatever decodes must survive a round trip, and a request or a batch that passes
+//! validation must be safe to evaluate or apply.
 
 use std::fmt::Debug;
 use std::sync::Arc;
@@ -13,13 +13,14 @@ use serde::de::DeserializeOwned;
 use slotdb_checkpoint::{CheckpointRecord, Span, decode_block};
 use slotdb_client::Request;
 use slotdb_cluster::wire::PeerMessage;
+use slotdb_cluster::wire::requests::{PeerRequest, PeerResult};
 use slotdb_format::codec::{ObjectKind, decode_object, decode_value, encode_value, take_value};
-use slotdb_format::ids::{CheckpointNumber, IntentId, Sequence, SlotNumber, WriterId};
-use slotdb_format::log::{Batch, Entry, Floor, Slot};
+use slotdb_format::ids::{CheckpointNumber, EpochId, IntentId, NodeId, Sequence, SlotNumber, WriterId};
+use slotdb_format::log::{Batch, Entries, Entry, Floor, LogCursor, LogHead, SealedBatch, Slot};
 use slotdb_format::model::{Intent, Query, Submission};
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{ClientRequest, ClientResponse, Hello, HelloResponse};
-use slotdb_txn::{Checkpoint, KeyProbe, LoadedRecords, Sequencer, State};
+use slotdb_txn::{Checkpoint, KeyProbe, LoadedRecords, Sequencer, State, collect_changes, decode_batch};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::simulation::{Scenario, Simulation};
@@ -55,7 +56,10 @@ pub fn check_decoders(input: &[u8]) -> usize {
         check_round_trip::<ClientResponse>(input).is_some(),
         check_round_trip::<PeerMessage>(input).is_some(),
         check_round_trip::<HelloResponse>(input).is_some(),
+        check_round_trip::<PeerRequest>(input).is_some(),
+        check_round_trip::<PeerResult>(input).is_some(),
         check_round_trip::<Vec<Entry>>(input).is_some(),
+        check_batch(input),
         decode_value::<Hello>(input).is_ok(),
         check_slot(&object),
         Floor::decode(&object).is_ok(),
@@ -73,6 +77,24 @@ fn check_round_trip<T: Serialize + DeserializeOwned + PartialEq + Debug>(input: 
     Some(value)
 }
 
+/// Applies `entries` as a batch with a valid hash, and collects the changes of the checkpoint after it.
+fn check_batch(entries: &[u8]) -> bool {
+    let Some(entries) = Entries::decode(Bytes::copy_from_slice(entries)).ok().filter(|entries| !entries.is_empty())
+    else {
+        return false;
+    };
+    let mut state = create_state(None);
+    let head = LogHead { position: state.get_position(), ..LogHead::default() };
+    let epoch_id = EpochId { claim_slot: SlotNumber(0), node_id: NodeId(1) };
+    let Ok(sealed) = decode_batch(SealedBatch::seal(epoch_id, head, Timestamp(1), entries).encoded) else {
+        return false;
+    };
+    state.apply_committed((&sealed).into());
+    state.seal_layer(LogCursor { head: sealed.get_head(), ..LogCursor::default() });
+    _ = block_on(collect_changes(state.get_checkpoint(), &state.get_sealed_layers()));
+    true
+}
+
 fn check_checkpoint(object: &[u8]) -> bool {
     let number: CheckpointNumber = take_value(object.get(BODY_OFFSET..).unwrap_or_default()).unwrap_or_default().0;
     CheckpointRecord::decode(number, object).is_ok_and(|record| record.decode_manifest().is_ok())
@@ -88,8 +110,16 @@ fn check_slot(object: &Bytes) -> bool {
     slot.get_batches().iter().all(|batch| batch.clone().decode().is_ok())
 }
 
+/// Adds the bytes by which `object` has grown from `previous_length` to the body length in its envelope.
+pub(crate) fn add_body_length(object: &mut [u8], previous_length: usize) {
+    let added_bytes = object.len().wrapping_sub(previous_length) as u32;
+    if let Some(length) = object.get_mut(LENGTH_OFFSET..).and_then(<[u8]>::first_chunk_mut) {
+        *length = u32::from_le_bytes(*length).wrapping_add(added_bytes).to_le_bytes();
+    }
+}
+
 /// Makes the envelope's checksum match, so that a mutation reaches the code behind it.
-fn repair_checksum(input: &[u8]) -> Bytes {
+pub(crate) fn repair_checksum(input: &[u8]) -> Bytes {
     let mut object = input.to_vec();
     if let Some(length) = input.get(LENGTH_OFFSET..).and_then(<[u8]>::first_chunk)
         && let Some((covered, suffix)) = object.split_at_mut_checked(BODY_OFFSET + u32::from_le_bytes(*length) as usize)

@@ -163,7 +163,7 @@ fn decode_blocks(name: ArchiveName, bytes: &[u8], start: LogHead) -> Option<(Vec
     while let Ok((batches, length)) = decode_block_with_length(&bytes[offset..]) {
         let start = end;
         for batch in &batches {
-            end = batch.header.extends(&end).then(|| batch.get_head())?;
+            end = batch.header.is_valid_successor(&end).then(|| batch.get_head())?;
             heads.push(end);
         }
         let log_bytes = batches.iter().map(|batch| batch.get_byte_count() as u64).sum();

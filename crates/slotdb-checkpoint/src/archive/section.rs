@@ -9,6 +9,7 @@ use slotdb_format::codec::{
     encode_object_of_version, take_value,
 };
 use slotdb_format::log::{BatchHeader, CommittedBatch, LogHead};
+use slotdb_txn::decode_committed_batch;
 
 use super::span::{Span, SpanKind};
 
@@ -48,7 +49,8 @@ pub(super) fn encode_spans(spans: &[Span]) -> Bytes {
 pub(super) fn decode_section(span: &Span, bytes: &[u8]) -> Result<Section, DecodeError> {
     let (section, end) = if span.kind == SpanKind::Block {
         let batches = decode_block(bytes)?;
-        let advance = |head: LogHead, batch: &CommittedBatch| batch.header.extends(&head).then(|| batch.get_head());
+        let advance =
+            |head: LogHead, batch: &CommittedBatch| batch.header.is_valid_successor(&head).then(|| batch.get_head());
         let end = batches.iter().try_fold(span.start, advance);
         (Section::Batches(batches.into()), end)
     } else {
@@ -80,7 +82,7 @@ pub(super) fn decode_block_with_length(bytes: &[u8]) -> Result<(Vec<CommittedBat
     while !remaining.is_empty() {
         let (header, entries);
         ((header, entries), remaining) = take_value::<(BatchHeader, &[u8])>(remaining)?;
-        batches.push(CommittedBatch::decode(header, bytes.slice_ref(entries))?);
+        batches.push(decode_committed_batch(header, bytes.slice_ref(entries))?);
     }
     Ok((batches, length))
 }

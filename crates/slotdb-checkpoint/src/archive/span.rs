@@ -33,6 +33,7 @@ pub struct Span {
     pub(super) keyspaces: Option<Vec<KeyspaceId>>,
     pub(super) kind: SpanKind,
     pub name: ArchiveName,
+    #[serde(deserialize_with = "slotdb_format::codec::deserialize_byte_range")]
     pub(super) section: Range<u64>,
 }
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use slotdb_format::codec::{BorrowedBytes, DecodeError, decode_value, encode_value};
 use slotdb_format::log::{BatchHeader, CommittedBatch, LogHead};
 use slotdb_lsm::compaction::{MergeJob, TableRun, TreeHead};
+use slotdb_txn::decode_committed_batch;
 
 use crate::archive::Span;
 
@@ -60,5 +61,5 @@ fn serialize_batches<S: Serializer>(batches: &[CommittedBatch], serializer: S) -
 
 fn deserialize_batches<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<CommittedBatch>, D::Error> {
     let batches = Vec::<(BatchHeader, Bytes)>::deserialize(deserializer)?.into_iter();
-    batches.map(|(header, entries)| CommittedBatch::decode(header, entries).map_err(D::Error::custom)).collect()
+    batches.map(|(header, entries)| decode_committed_batch(header, entries).map_err(D::Error::custom)).collect()
 }

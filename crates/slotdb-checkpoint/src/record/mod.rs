@@ -17,7 +17,7 @@ use slotdb_format::log::{Floor, LogCursor, LogHead, LogPoint};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::SharedBase;
 use slotdb_lsm::table::{Manifest, TableCache, TableName, TableReader};
-use slotdb_txn::{Catalog, Checkpoint};
+use slotdb_txn::{Catalog, Checkpoint, ValidatingReader};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ports::StorageError;
@@ -79,6 +79,7 @@ impl CheckpointRecord {
             }
         };
         (record.engine.next_due_at, record.engine.has_hashed_keys) = (next_due_at, has_hashed_keys);
+        record.catalog.validate_keyspaces()?;
         if record.number != number {
             return Err(DecodeError::Malformed(format!("it was written as checkpoint {}", record.number)));
         }
@@ -119,6 +120,7 @@ impl CheckpointRecord {
     pub fn to_checkpoint(&self, reader: SharedBase) -> Checkpoint {
         // The entry that causes the next checkpoint must come after this one's.
         let next_due_at = self.engine.next_due_at.map(|due_at| due_at.max(self.cursor.head.time.add_offset_ms(1)));
+        let reader = Arc::new(ValidatingReader(reader));
         let checkpoint = Checkpoint { cursor: self.cursor, catalog: self.catalog.clone(), reader, next_due_at };
         if self.engine.has_hashed_keys { checkpoint.with_hashed_keys() } else { checkpoint }
     }

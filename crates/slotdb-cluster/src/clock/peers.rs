@@ -24,7 +24,7 @@ impl PeerClocks {
         let tolerance = Duration::from_millis(RECORD_TOLERANCE_MS.cast_unsigned());
         let is_other_machine = !(requested_at - tolerance..=now + tolerance).contains(&peer.instant);
         self.0.retain(|_, (_, requested_at, _)| now - *requested_at <= REQUEST_INTERVAL * VOTE_INTERVAL_COUNT);
-        if is_other_machine {
+        if is_other_machine && requested_at <= now {
             self.0.insert(link, (peer.wall_clock, requested_at, now));
         }
         is_other_machine

@@ -41,7 +41,7 @@ impl AbortListWriter {
     ) {
         self.retry.start_hedged_attempt(now, effects.store_latency.put.get_hedge_delay());
         if let Some((list, (number, condition))) = list.zip(reader.get_write_target()) {
-            let list = AbortList { revision: reader.get_list().revision + 1, ..list };
+            let list = AbortList { revision: reader.get_list().revision.saturating_add(1), ..list };
             let request = list.to_request(number, condition);
             effects.start_store_request(create_operation(ResolverTag::WriteList(ListWrite { number, list })), request);
         }

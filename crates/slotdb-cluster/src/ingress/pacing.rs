@@ -37,7 +37,7 @@ pub(crate) struct Pacing {
 
 impl Pacing {
     pub fn new(follower_count: usize, is_leader: bool, in_flight_bytes: usize, cursor: &LogCursor) -> Self {
-        let node_count = follower_count as u32 + 1;
+        let node_count = (follower_count as u32).saturating_add(1);
         Self {
             inbox_interval: (INBOX_INTERVAL_PER_NODE * node_count).clamp(MIN_INBOX_INTERVAL, MAX_INBOX_INTERVAL),
             poll_interval: if in_flight_bytes >= BUSY_BYTES { BUSY_FORWARD_INTERVAL } else { Duration::ZERO },

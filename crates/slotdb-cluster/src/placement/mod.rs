@@ -194,7 +194,7 @@ impl Advisor {
     fn advise_surplus(&mut self, now: Instant, effects: &mut Effects) {
         let Some(target_count) = self.target_count else { return };
         let client_count = self.movable_clients.values().filter(|client| !client.is_moving(now)).count();
-        let surplus_count = client_count.saturating_sub(target_count + target_count / SURPLUS_DIVISOR);
+        let surplus_count = client_count.saturating_sub(target_count.saturating_add(target_count / SURPLUS_DIVISOR));
         let placement = if self.is_crowded(client_count) { Placement::Leave } else { Placement::Move };
         let clients = self.movable_clients.iter_mut().filter(|(_, client)| client.may_advise(now));
         for (connection_id, client) in clients.take(surplus_count.min(client_count.div_ceil(SURPLUS_DIVISOR))) {

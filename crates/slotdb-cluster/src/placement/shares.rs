@@ -79,7 +79,8 @@ impl Shares {
     }
 
     fn count_clients(&self) -> f64 {
-        (self.leader_client_count + self.reports.values().map(|(_, report)| report.client_count).sum::<usize>()) as f64
+        self.leader_client_count as f64
+            + self.reports.values().map(|(_, report)| report.client_count as f64).sum::<f64>()
     }
 }
 

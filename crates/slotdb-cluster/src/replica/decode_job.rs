@@ -10,6 +10,6 @@ pub struct DecodeResult(pub(crate) BatchHeader, pub(crate) Result<SealedBatch, D
 
 impl DecodeJob {
     pub fn execute(self) -> DecodeResult {
-        DecodeResult(self.0.header, self.0.decode())
+        DecodeResult(self.0.header, slotdb_txn::decode_batch(self.0))
     }
 }

@@ -47,7 +47,8 @@ impl Replay {
                 return Ok(NextBatch::Pending);
             }
         }
-        let batch = tail.poll_committed_with(|encoded| result.unwrap_or_else(|| encoded.clone().decode()))?;
+        let batch =
+            tail.poll_committed_with(|encoded| result.unwrap_or_else(|| slotdb_txn::decode_batch(encoded.clone())))?;
         Ok(batch.map_or(NextBatch::Drained, NextBatch::Decoded))
     }
 

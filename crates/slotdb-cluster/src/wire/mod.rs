@@ -4,6 +4,7 @@
 //! The types here are protocol versions 5 and 6. [`v4`] translates them for a link to a node of release 0.4.0. A new message is
 //! a variant at the end of [`PeerMessage`], which that adapter drops, so send it only at the cluster version that adds it.
 
+mod fields;
 pub mod requests;
 pub mod v4;
 
@@ -20,6 +21,8 @@ use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::SubmissionGroup;
 use slotdb_txn::{WriteSummary, WrittenKeys};
+
+use self::fields::{deserialize_batch, deserialize_duration};
 
 /// The ranks below this take over without the lease.
 pub(crate) const STANDBY_COUNT: u32 = 2;
@@ -41,6 +44,7 @@ pub enum PeerMessage {
         position: Position,
         sent_at: Instant,
         /// The time until the next ping, while the receiver leads.
+        #[serde(deserialize_with = "deserialize_duration")]
         interval: Duration,
     },
     /// Not answered: the sender learns the verdicts from the log. `inbox_name` is the landed inbox
@@ -69,6 +73,7 @@ pub enum PeerMessage {
     Committed {
         cursor: Option<Box<LogCursor>>,
         next_slot: SlotNumber,
+        #[serde(deserialize_with = "deserialize_batch")]
         batch: SealedBatch,
     },
     /// Asks a follower to relay the committed batches after `position`. Repeated to keep the subscription.
@@ -110,6 +115,7 @@ pub enum PeerMessage {
     /// The payload ends the encoding, as in `Committed`.
     Uncommitted {
         next_slot: SlotNumber,
+        #[serde(deserialize_with = "deserialize_batch")]
         batch: SealedBatch,
     },
     /// Replaces `Committed` for the announced batch that ends at `head`.
@@ -220,6 +226,7 @@ pub struct LoadReport {
     pub client_count: usize,
     pub sent_at: Instant,
     /// By how much the recent round trips of these reports exceed the shortest one.
+    #[serde(deserialize_with = "deserialize_duration")]
     pub queueing_delay: Duration,
 }
 
@@ -240,6 +247,7 @@ pub struct Heartbeat {
     /// When the log up to `cursor` was current, on the clock of the node that sent the ping.
     pub current_at: Option<Instant>,
     /// How long the leader has been waiting for the store.
+    #[serde(deserialize_with = "deserialize_duration")]
     pub stall: Duration,
     pub next_slot: SlotNumber,
     /// The receiver's turn to take over. Rank 0 is the standby.
@@ -251,8 +259,10 @@ pub struct Heartbeat {
     /// The follower from which the receiver gets committed batches, unless the leader sends them.
     pub relay_address: Option<String>,
     /// The hedge delay of the leader's PUTs.
+    #[serde(deserialize_with = "deserialize_duration")]
     pub put_latency: Duration,
     /// The longest recent stall of the leader or its predecessor.
+    #[serde(deserialize_with = "deserialize_duration")]
     pub longest_delay: Duration,
     /// The time since that stall. `None` from a leader of release 0.4.0.
     pub longest_delay_age: Option<Duration>,

@@ -36,6 +36,7 @@ pub enum PeerRequest {
     Store(ProxyRequest),
     ReadSegment {
         name: SegmentName,
+        #[serde(deserialize_with = "slotdb_format::codec::deserialize_byte_range")]
         range: Range<u64>,
     },
     ReadTable(RangeRequest),

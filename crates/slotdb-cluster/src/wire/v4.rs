@@ -12,6 +12,7 @@ use slotdb_format::log::{LogCursor, LogHead};
 use slotdb_format::time::Instant;
 use slotdb_txn::WriteSummary;
 
+use super::fields::deserialize_duration;
 use super::{CreditGrant, PeerMessage};
 
 /// Release 0.4.0 always sets this bit of a heartbeat's `resend_token`.
@@ -33,15 +34,19 @@ pub struct Heartbeat {
     ping_sent_at: Instant,
     cursor: Option<LogCursor>,
     current_at: Option<Instant>,
+    #[serde(deserialize_with = "deserialize_duration")]
     stall: Duration,
     next_slot: SlotNumber,
     rank: u32,
     standby_addresses: Vec<String>,
     is_checkpointer: bool,
     follower_count: u32,
+    #[serde(deserialize_with = "deserialize_duration")]
     store_silence: Duration,
     relay_address: Option<String>,
+    #[serde(deserialize_with = "deserialize_duration")]
     put_latency: Duration,
+    #[serde(deserialize_with = "deserialize_duration")]
     longest_delay: Duration,
     grant: CreditGrant,
 }

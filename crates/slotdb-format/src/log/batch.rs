@@ -99,6 +99,11 @@ impl BatchHeader {
         self.previous_position == head.position && self.previous_hash == head.hash
     }
 
+    /// As [`Self::extends`], and log time does not decrease. Only a damaged log has a batch for which the two differ.
+    pub fn is_valid_successor(&self, head: &LogHead) -> bool {
+        self.extends(head) && self.head.time >= head.time
+    }
+
     fn compute_hash(&self, payload: &[u8]) -> RunningHash {
         let unhashed = Self { head: LogHead { hash: RunningHash::default(), ..self.head }, ..*self };
         let encoded = encode_value(&unhashed);
@@ -221,12 +226,5 @@ impl std::hash::Hash for SealedBatch {
 impl Serialize for SealedBatch {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         self.encoded.serialize(serializer)
-    }
-}
-
-/// Decodes the entries too, so that the connection's task does that work and not the sequencer.
-impl<'de> Deserialize<'de> for SealedBatch {
-    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        EncodedBatch::deserialize(deserializer)?.decode().map_err(serde::de::Error::custom)
     }
 }

@@ -7,6 +7,7 @@ use super::role::StoredEpochKind;
 use super::{BatchHeader, EpochRole, LogHead, Slot, ZonalQuorum};
 use crate::codec::{DecodeError, ObjectKind, decode_object, encode_object};
 use crate::ids::{CheckpointNumber, EpochId, Position, SlotNumber};
+use crate::limits::MAX_WINDOW;
 
 /// A committed prefix and the slot from which the rest of the log is read. The default is the
 /// start of the log.
@@ -14,11 +15,25 @@ use crate::ids::{CheckpointNumber, EpochId, Position, SlotNumber};
 pub struct LogCursor {
     pub head: LogHead,
     /// Every lower slot has landed, and none holds a committed batch past `head`.
+    #[serde(deserialize_with = "deserialize_resume_slot")]
     pub resume_slot: SlotNumber,
     /// The window of the last epoch claimed below `resume_slot`; 0 before the first epoch.
+    #[serde(deserialize_with = "deserialize_window")]
     pub window: u32,
     /// That epoch. `None` before the first epoch, and if its claim has format 1 or 2.
     pub epoch: Option<LiveEpoch>,
+}
+
+/// A reader and a takeover send requests for each slot of a window.
+pub(super) fn deserialize_window<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
+    let window = Some(u32::deserialize(deserializer)?).filter(|window| *window <= MAX_WINDOW);
+    window.ok_or_else(|| serde::de::Error::custom(format_args!("a window exceeds {MAX_WINDOW} slots")))
+}
+
+/// A takeover needs distinct numbers for the slots after it.
+fn deserialize_resume_slot<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<SlotNumber, D::Error> {
+    let slot_number = Some(SlotNumber::deserialize(deserializer)?).filter(|slot_number| slot_number.0 < 1 << 63);
+    slot_number.ok_or_else(|| serde::de::Error::custom("a resume slot has over 63 bits"))
 }
 
 impl LogCursor {

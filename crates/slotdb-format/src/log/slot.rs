@@ -54,6 +54,7 @@ pub struct EpochHeader {
     /// Detects an object that was copied to another name.
     pub slot_number: SlotNumber,
     pub epoch_id: EpochId,
+    #[serde(deserialize_with = "super::cursor::deserialize_window")]
     pub window: u32,
     /// Every slot of this epoch below this number had landed when this one was started. It is 0 until the
     /// leader knows that its claim is valid.

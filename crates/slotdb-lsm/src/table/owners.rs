@@ -22,6 +22,7 @@ const BYPASS_FACTOR: u32 = 32;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeRequest {
     pub name: TableName,
+    #[serde(deserialize_with = "slotdb_format::codec::deserialize_byte_range")]
     pub range: Range<u64>,
     pub is_bulk: bool,
 }

@@ -16,6 +16,7 @@ use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use slotdb_format::cluster_version::{CLUSTER_VERSION_KEY, ClusterVersion, PURGE_VERSION_MESSAGE};
+use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::{KeyspaceId, Position, WriterId};
 use slotdb_format::limits::MAX_TABLES;
 use slotdb_format::log::{Effect, StateKey};
@@ -24,9 +25,11 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::stored::clock_log::ClockLog;
 use slotdb_format::stored::state::{StoredConflict, StoredTableOptions};
 use slotdb_format::writer_day::WriterDay;
-use slotdb_lsm::RangeTombstones;
+use slotdb_lsm::{RangeTombstone, RangeTombstones};
 
-use super::keyspace::{CATALOG, RANGE_TOMBSTONES, create_effect, decode_stored_value, get_creation_position};
+use super::keyspace::{
+    CATALOG, FIRST_USER_KEYSPACE, RANGE_TOMBSTONES, create_effect, get_creation_position, try_decode_stored_value,
+};
 use crate::catalog::index::{Index, IndexStatus};
 use crate::catalog::index_options::{INDEX_OPTIONS_KEY, IndexOptionsMap};
 
@@ -236,35 +239,56 @@ impl Catalog {
 
     /// Ignores an effect that does not change the catalog.
     pub fn apply_effect(&mut self, effect: &Effect) {
+        self.try_apply_effect(effect).expect("an effect on the catalog is validated when it is read");
+    }
+
+    /// Whether it fails depends only on `effect`.
+    pub(crate) fn try_apply_effect(&mut self, effect: &Effect) -> Result<(), DecodeError> {
         match (effect.key.keyspace, &effect.key.key[..], &effect.value) {
-            (RANGE_TOMBSTONES, _, Some(value)) => self.range_tombstones.insert(decode_stored_value(value)),
-            (CATALOG, [], Some(value)) => self.retention = decode_stored_value(value),
-            (CATALOG, PURGE_KEY, Some(value)) => self.raise_purge_position(decode_stored_value(value)),
-            (CATALOG, WRITER_DAY_KEY, Some(value)) => self.first_writer_day = decode_stored_value(value),
+            (RANGE_TOMBSTONES, _, Some(value)) => {
+                let tombstone: RangeTombstone = try_decode_stored_value(value)?;
+                if tombstone.start >= tombstone.end {
+                    return Err(DecodeError::Malformed("a range tombstone has an empty range".to_owned()));
+                }
+                self.range_tombstones.insert(tombstone)
+            }
+            (CATALOG, [], Some(value)) => self.retention = try_decode_stored_value(value)?,
+            (CATALOG, PURGE_KEY, Some(value)) => self.raise_purge_position(try_decode_stored_value(value)?),
+            (CATALOG, WRITER_DAY_KEY, Some(value)) => self.first_writer_day = try_decode_stored_value(value)?,
             (CATALOG, CLUSTER_VERSION_KEY, Some(value)) => {
                 if self.extension.cluster_version < ClusterVersion::V5 {
                     self.extension.v4_purge_position = self.purge_position;
                 }
-                self.extension.cluster_version = decode_stored_value(value);
+                self.extension.cluster_version = try_decode_stored_value(value)?;
             }
-            (CATALOG, CLOCK_LOG_KEY, Some(value)) => self.extension.clock_log = decode_stored_value(value),
+            (CATALOG, CLOCK_LOG_KEY, Some(value)) => self.extension.clock_log = try_decode_stored_value(value)?,
             (CATALOG, mirror::MIRROR_KEY, Some(value)) => {
-                self.extension.mirror.replace_setting(decode_stored_value(value))
+                self.extension.mirror.replace_setting(try_decode_stored_value(value)?)
             }
             (CATALOG, INDEX_OPTIONS_KEY, Some(value)) => {
-                let (keyspace, options) = decode_stored_value(value);
+                let (keyspace, options) = try_decode_stored_value(value)?;
                 Arc::make_mut(&mut self.extension.index_options).insert(keyspace, options);
             }
             (CATALOG, DROP_KEY, Some(value)) => {
-                let (name, position): (Name, _) = decode_stored_value(value);
+                let (name, position): (Name, _) = try_decode_stored_value(value)?;
                 if let Some(table) = self.remove_table(&name) {
                     self.remove_index_options(&table);
                     self.drops.record_drop(name, TableDrop { position, was_direct: table.options.direct });
                 }
             }
-            (CATALOG, _, Some(value)) => self.replace_table(decode_stored_value(value)),
+            (CATALOG, _, Some(value)) => {
+                let table: Table = try_decode_stored_value(value)?;
+                table.validate_keyspaces()?;
+                self.replace_table(table)
+            }
             _ => {}
         }
+        Ok(())
+    }
+
+    /// For a catalog that a checkpoint has stored.
+    pub fn validate_keyspaces(&self) -> Result<(), DecodeError> {
+        self.tables.values().try_for_each(|table| table.validate_keyspaces())
     }
 
     fn replace_table(&mut self, mut table: Table) {
@@ -451,6 +475,14 @@ impl Retention {
 }
 
 impl Table {
+    /// The rows of a table or index in a reserved keyspace would be decoded as that keyspace's records.
+    fn validate_keyspaces(&self) -> Result<(), DecodeError> {
+        let mut keyspaces = self.indexes.iter().map(|index| index.keyspace).chain([self.keyspace]);
+        keyspaces.find(|keyspace| *keyspace < FIRST_USER_KEYSPACE).map_or(Ok(()), |keyspace| {
+            Err(DecodeError::Malformed(format!("a table or index has the reserved keyspace {keyspace}")))
+        })
+    }
+
     pub fn to_effect(&self) -> Effect {
         create_effect(self.create_catalog_key(), self)
     }

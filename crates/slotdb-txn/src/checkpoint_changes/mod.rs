@@ -12,6 +12,7 @@ use slotdb_format::log::{Batch, StateKey};
 use slotdb_lsm::compaction::{Change, RowSource, select_rows};
 use slotdb_lsm::{Layer, LayerBatch, LoadError};
 
+pub(crate) use self::sweep::validate_sweep_progress;
 use self::sweep::{SweepStep, sweep_records};
 use crate::base_reads::load_records;
 use crate::erasure::expired_keys::ExpiredKeys;

@@ -8,6 +8,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use slotdb_format::block::Record;
+use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::{KeyspaceId, Position, WriterId};
 use slotdb_format::limits::VERDICT_RETENTION_MS;
 use slotdb_format::log::{LogHead, StateKey, StoredValue};
@@ -19,7 +20,7 @@ use slotdb_lsm::{BaseReader, LoadError, ScanRequest, get_successor, scan_records
 
 use crate::Catalog;
 use crate::erasure::{ERASED_KEYSPACES, FIRST_DROP_KEYSPACE, erase_copies};
-use crate::keyspace::{EXPIRIES, WRITERS, decode_stored_value, encode_stored_value};
+use crate::keyspace::{EXPIRIES, WRITERS, decode_stored_value, encode_stored_value, try_decode_stored_value};
 use crate::writer_record::WriterRecord;
 
 /// Log time from the end of one pass over the writer records to the start of the next.
@@ -68,6 +69,10 @@ pub(crate) struct SweepStep {
     pub is_pending: bool,
     /// Unless a pass is running, the position of the last purge that the passes have covered.
     pub swept_position: Option<Position>,
+}
+
+pub(crate) fn validate_sweep_progress(stored: &StoredValue) -> Result<(), DecodeError> {
+    try_decode_stored_value::<SweepProgress>(stored).map(drop)
 }
 
 /// The next step on `reader`, for the checkpoint that ends at `head` with `catalog`. Without `has_intents`, a periodic

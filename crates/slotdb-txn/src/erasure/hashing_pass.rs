@@ -8,6 +8,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use slotdb_format::block::{Record, RowBlock};
+use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::{Effect, StateKey, StoredValue};
 use slotdb_format::model::KeyRange;
@@ -18,7 +19,7 @@ use crate::erasure::erase_copies;
 use crate::key_hash::{create_hashed_key, is_hashed_key};
 use crate::keyspace::{
     FIRST_USER_KEYSPACE, IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, KEY_HASHING, create_effect, create_ordered_key,
-    decode_stored_value, encode_stored_value, get_creation_position, split_ordered_key,
+    decode_stored_value, encode_stored_value, get_creation_position, split_ordered_key, try_decode_stored_value,
 };
 use crate::{Catalog, Checkpoint, Snapshot};
 
@@ -130,6 +131,14 @@ pub(crate) async fn end_text_expiries(
 fn get_last_expiry_position(catalog: &Catalog) -> Position {
     let tombstone = catalog.get_range_tombstones().find_covering((IDEMPOTENCY_KEY_TIMES, &[]));
     tombstone.map_or(Position(0), |tombstone| tombstone.position)
+}
+
+/// For the record of `key` in [`KEY_HASHING`].
+pub(crate) fn validate_hashing_record(key: &[u8], stored: &StoredValue) -> Result<(), DecodeError> {
+    match key == PROGRESS_KEY.key {
+        true => try_decode_stored_value::<HashingProgress>(stored).map(drop),
+        false => try_decode_stored_value::<Position>(stored).map(drop),
+    }
 }
 
 fn decode_progress(record: Option<Record>) -> HashingProgress {

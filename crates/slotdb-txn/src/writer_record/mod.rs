@@ -8,7 +8,7 @@ mod verdicts;
 
 use std::ops::RangeInclusive;
 
-use slotdb_format::codec::{decode_value, take_value};
+use slotdb_format::codec::{DecodeError, decode_value, take_value};
 use slotdb_format::ids::{Position, Sequence};
 use slotdb_format::limits::{MAX_RETAINED_FAILURE_BYTES, MAX_UNSETTLED_INTENTS, VERDICT_RETENTION_MS};
 use slotdb_format::log::{Origin, StoredOutcome, StoredValue, StoredVerdict};
@@ -17,7 +17,7 @@ use slotdb_format::time::Timestamp;
 
 use self::verdicts::VerdictList;
 use crate::Catalog;
-use crate::keyspace::encode_stored_value;
+use crate::keyspace::{encode_stored_value, get_stored_bytes};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum IntentStatus {
@@ -44,17 +44,18 @@ pub(crate) struct WriterRecord {
 
 impl WriterRecord {
     pub fn decode(stored: &StoredValue) -> Self {
-        const EXPECTED: &str = "the writers keyspace holds writer records";
-        let StoredValue::Live { value, .. } = stored else { panic!("{EXPECTED}") };
+        Self::try_decode(stored).expect("a writer record is validated when it is read")
+    }
+
+    pub fn try_decode(stored: &StoredValue) -> Result<Self, DecodeError> {
         let ((settled_below, verdicts), suffix) =
-            take_value::<(_, Vec<(Sequence, StoredVerdict)>)>(value.as_bytes()).expect(EXPECTED);
+            take_value::<(_, Vec<(Sequence, StoredVerdict)>)>(get_stored_bytes(stored)?)?;
         // A record of format 1 ends after its verdicts.
-        let (discarded, written_at) =
-            if suffix.is_empty() { Default::default() } else { decode_value(suffix).expect(EXPECTED) };
+        let (discarded, written_at) = if suffix.is_empty() { Default::default() } else { decode_value(suffix)? };
         let mut record = Self { settled_below, verdicts: VerdictList::default(), discarded, written_at };
         verdicts.iter().for_each(|(sequence, verdict)| record.verdicts.insert(*sequence, verdict));
         record.limit_failures();
-        record
+        Ok(record)
     }
 
     pub fn encode(&self) -> StoredValue {

@@ -21,6 +21,7 @@ mod range_deletion;
 mod ranges;
 mod reads;
 mod references;
+mod reserved_records;
 mod retirement;
 mod rows;
 mod scans;

@@ -20,6 +20,7 @@ pub use faults::{Fault, NodeFault, Target, ZoneFault, list_unannounced_kill_faul
 pub use mirror::{MirrorEnding, MirrorReport, run_mirror_scenario};
 pub use scenario::Scenario;
 use slotdb_checkpoint::TABLE_DIRECTORY;
+use slotdb_cluster::wire::PeerMessage;
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::encode_value;
 use slotdb_format::time::Instant;
@@ -31,6 +32,7 @@ use crate::environment::{
     Bucket, Environment, Event, EventQueue, Host, Network, Packet, Random, RequestFault, RequestFaults, SocketId,
     Store, StoreFaults, SubsetFault,
 };
+use crate::mutations::Mutator;
 use crate::oracle::{CheckResult, Oracle, Statistics, fail, require};
 use crate::process::{ClientProcess, ClientSettings, Context, Machine};
 use crate::workload::Workload;
@@ -38,6 +40,8 @@ use crate::workload::Workload;
 /// More events than this in one run mean that some process is spinning.
 const MAX_EVENT_COUNT: u64 = 5_000_000;
 const MAX_TRACE_LINE_CHARACTERS: usize = 600;
+/// Starts the message of the violation that reports a panic.
+pub const PANIC_PREFIX: &str = "panicked: ";
 /// If this environment variable is set, every simulation is traced.
 pub const TRACE_VARIABLE: &str = "SLOTDB_SIM_TRACE";
 
@@ -67,6 +71,7 @@ pub struct Simulation {
     pub poll_interval: Duration,
     /// If present, collects the encoding of every delivered message and written object.
     pub samples: Option<Vec<Vec<u8>>>,
+    pub mutator: Option<Mutator>,
 }
 
 impl Simulation {
@@ -113,20 +118,30 @@ impl Simulation {
             is_traced: std::env::var_os(TRACE_VARIABLE).is_some(),
             poll_interval: recovery::POLL_INTERVAL,
             samples: None,
+            mutator: None,
         }
     }
 
     /// A panic in the product is reported as a violation.
     pub fn run_to_end(&mut self) -> CheckResult<RunReport> {
-        match catch_unwind(AssertUnwindSafe(|| self.run_faults().and_then(|()| self.check_recovery()))) {
-            Ok(result) => result?,
+        self.catch_panic(|simulation| simulation.run_faults().and_then(|()| simulation.check_recovery()))?;
+        Ok(RunReport { statistics: self.get_statistics(), digest: self.hasher.digest() })
+    }
+
+    /// As [`Self::run_to_end`], without the checks of recovery.
+    pub fn run_workload(&mut self) -> CheckResult {
+        self.catch_panic(Self::run_faults)
+    }
+
+    fn catch_panic(&mut self, run: impl FnOnce(&mut Self) -> CheckResult) -> CheckResult {
+        match catch_unwind(AssertUnwindSafe(|| run(self))) {
+            Ok(result) => result,
             Err(payload) => {
                 let message =
                     payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
-                fail!(NoCrash, "panicked: {}", message.unwrap_or("no message"));
+                fail!(NoCrash, "{PANIC_PREFIX}{}", message.unwrap_or("no message"));
             }
         }
-        Ok(RunReport { statistics: self.get_statistics(), digest: self.hasher.digest() })
     }
 
     fn run_faults(&mut self) -> CheckResult {
@@ -181,7 +196,8 @@ impl Simulation {
                 }
             }
             Event::CompleteCommand { call_id, result } => {
-                let result = context.environment.request_faults.replace_result(call_id, result);
+                let mut result = context.environment.request_faults.replace_result(call_id, result);
+                self.mutator.iter_mut().for_each(|mutator| mutator.mutate_result(&mut result));
                 get_machine(call_id.node_index).handle_command_result(call_id.number, result, context);
             }
             Event::Wake(Host::Node(index)) => get_machine(index).handle_wake(context)?,
@@ -196,14 +212,19 @@ impl Simulation {
         if matches!(receiver, Host::Node(index) if !self.get_machine_mut(index).0.can_receive(now)) {
             return Ok(());
         }
-        while let Some(packet) = self.context.environment.network.receive_packet(socket_id, now) {
+        while let Some(mut packet) = self.context.environment.network.receive_packet(socket_id, now) {
+            self.mutator.iter_mut().for_each(|mutator| mutator.mutate_packet(&mut packet));
             self.trace_event(&format_args!("{sender:?} to {receiver:?} on {socket_id:?}: {packet:?}"));
             if let Some(samples) = &mut self.samples {
                 match &packet {
                     Packet::Request(request) => samples.push(encode_value(request)),
                     Packet::Response(response) => samples.push(encode_value(response)),
+                    Packet::Peer(message @ PeerMessage::Committed { batch, .. }) => {
+                        samples.extend([encode_value(message), batch.batch.entries.as_encoded().to_vec()])
+                    }
                     Packet::Peer(message) => samples.push(encode_value(message)),
-                    Packet::PeerRequest(_) | Packet::PeerResponse(_) => {}
+                    Packet::PeerRequest(request) => samples.push(encode_value(request)),
+                    Packet::PeerResponse(response) => samples.push(encode_value(response)),
                     Packet::Open | Packet::Accepted | Packet::Closed { .. } => {}
                 }
             }

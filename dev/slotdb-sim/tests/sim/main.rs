@@ -23,6 +23,7 @@ mod lagging_links;
 mod mirror;
 mod mirror_model;
 mod model_check;
+mod mutations;
 mod own_access;
 mod partial_access;
 #[cfg(debug_assertions)]
