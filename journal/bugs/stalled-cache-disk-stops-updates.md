@@ -12,4 +12,4 @@ Found by a tester, a model.
 
 **Cost.** One more task for each read that misses the page cache, and for each write; not measured. The reads of a stall's first second wait for up to 1 s.
 
-**Left.** Opening the file at the start, and discarding a damaged page, still wait for the disk.
+[A later fix](purge-waits-for-stalled-disk.md) bounded the other waits.

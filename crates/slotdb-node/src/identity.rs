@@ -10,7 +10,7 @@ use slotdb_format::log::DatabaseSeal;
 use slotdb_format::time::MAX_CLOCK_SKEW_MS;
 use slotdb_format::wire::Hello;
 use slotdb_net::NetError;
-use slotdb_store::{Bucket, ObjectClient};
+use slotdb_store::{Bucket, ObjectClient, run_with_disk_timeout};
 
 use crate::clock::{get_store_clock, measure_store_skew_ms};
 use crate::{NodeError, NodeOptions};
@@ -139,8 +139,8 @@ pub async fn select_database(options: &NodeOptions, stored_id: Option<DatabaseId
             return Err(NodeError::InvalidOptions(format!("{url} holds no database, but {expected_id} is expected")));
         }
         (None, None) => {
-            if let Some(path) = &record_path
-                && let Ok(last_url) = std::fs::read_to_string(path)
+            if let Some((path, owned_path)) = record_path.as_ref().zip(record_path.clone())
+                && let Ok(last_url) = run_with_disk_timeout(|| std::fs::read_to_string(owned_path))
                 && !last_url.is_empty()
                 && last_url != url
             {
@@ -165,7 +165,9 @@ pub async fn select_database(options: &NodeOptions, stored_id: Option<DatabaseId
     };
     if let Some((directory, path)) = options.storage.cache_directory.as_ref().zip(record_path) {
         // The cache directory is optional, so the node runs without this record.
-        if let Err(error) = std::fs::create_dir_all(directory).and_then(|()| std::fs::write(&path, url)) {
+        let (directory, owned_path, url) = (directory.clone(), path.clone(), url.to_owned());
+        let write_record = || std::fs::create_dir_all(directory).and_then(|()| std::fs::write(owned_path, url));
+        if let Err(error) = run_with_disk_timeout(write_record) {
             tracing::warn!(%error, path = %path.display(), "cannot record the database's URL");
         }
     }

@@ -41,5 +41,5 @@ pub use slotdb_checkpoint::{
     JobCounters, JobNetwork, JobWorker, LateCopies, SegmentFetcher, StorageError, read_newest,
 };
 pub use slotdb_history::{UncopiedBatches, read_complete_below};
-pub use tables::create_table_cache;
+pub use tables::{create_table_cache, run_with_disk_timeout};
 pub use zonal::{ZonalBuckets, ZonalOptions, parse_url_path};

@@ -81,6 +81,8 @@ struct Shared {
     /// See [`erase_purged_copies`].
     erasure_generation: Mutex<Option<u64>>,
     disk_erasure: DiskErasure,
+    /// Why the latest attempt of that erasure has failed.
+    erasure_error: Mutex<Option<String>>,
     /// When the latest read of the newest checkpoint by `read_current_history` started.
     refreshed_at: Mutex<Option<Instant>>,
 }
@@ -124,6 +126,7 @@ impl CheckpointService {
             collected: watch::Sender::default(),
             erasure_generation: Mutex::default(),
             disk_erasure: DiskErasure::default(),
+            erasure_error: Mutex::default(),
             refreshed_at: Default::default(),
         });
         shared.history.observe_checkpoint(shared.newest.borrow().clone());
@@ -261,9 +264,20 @@ impl CheckpointService {
         self.shared.history.read_catalog(position).await
     }
 
-    /// Answers `Query::KeyErasure`.
+    /// Answers `Query::KeyErasure`. It is refused while only this node's disk cache keeps it from confirming that purge.
     pub async fn check_key_erasure(&self, position: Position) -> Result<ReadResponse, RequestError> {
+        let finished_position = self.shared.newest.borrow().history.purge.finished_position;
+        if let Some(error) = &*self.shared.erasure_error.lock()
+            && self.get_cache_erased_position() < position
+            && position <= finished_position
+        {
+            return Err(Refusal::Unavailable(format!("it cannot clear its disk cache: {error}")).into());
+        }
         self.shared.history.check_key_erasure(position).await
+    }
+
+    fn get_cache_erased_position(&self) -> Position {
+        Position(self.shared.erasure_generation.lock().unwrap_or(0) / 2)
     }
 
     /// Answers `Query::Retention` for a node whose log has `end`. The response has the present log time.
@@ -275,7 +289,6 @@ impl CheckpointService {
         // A damaged archive must not hide the progress of the purge that gives it up.
         let oldest = self.shared.history.find_oldest_head(self.get_expiry_time(end), end.head).await;
         let oldest = oldest.unwrap_or(newest.get_oldest_head());
-        let erased_generation = self.shared.erasure_generation.lock().unwrap_or(0);
         let status = RetentionStatus {
             history_ms: self.shared.retention.get_history_ms(catalog),
             idempotency_key_ms: catalog.get_idempotency_key_retention_ms(),
@@ -285,7 +298,7 @@ impl CheckpointService {
             checkpoint_count: newest.history.checkpoints.iter().filter(|older| older.number.0 > 0).count() as u64,
             checkpoint_bytes: size.table_bytes,
             purge_position: catalog.get_purge_position(),
-            erased_position: purge.finished_position.min(Position(erased_generation / 2)),
+            erased_position: purge.finished_position.min(self.get_cache_erased_position()),
         };
         Ok(ReadResponse {
             position: head.position,
@@ -341,7 +354,9 @@ async fn erase_purged_copies(shared: &Shared) {
     if Some(generation) > *shared.erasure_generation.lock() {
         shared.history.clear_caches();
         let store = shared.cache.get_store().clone();
-        match shared.disk_erasure.run_erasure(generation, move || store.erase_copies(generation)).await {
+        let result = shared.disk_erasure.run_erasure(generation, move || store.erase_copies(generation)).await;
+        *shared.erasure_error.lock() = result.as_ref().err().map(ToString::to_string);
+        match result {
             Ok(erased_generation) => *shared.erasure_generation.lock() = Some(erased_generation),
             Err(error) => tracing::warn!(%error, "cannot clear the disk cache for a purge"),
         }

@@ -84,7 +84,7 @@ pub async fn purge_history(
     let to_incomplete = |error: anyhow::Error| Incomplete::new(&error, &unfinished());
     crate::mirror::wait_for_mirror_erasure(&database, position).await.map_err(to_incomplete)?;
     // After an error, the wait for each node shows which of them has failed.
-    while database.get_retention().await.is_ok_and(|status| status.erased_position < position) {
+    while is_erased(&database, position).await.is_ok_and(|is_erased| !is_erased) {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     let addresses = list_nodes(&database, connection).await.map_err(|error| to_incomplete(error.into()))?;
@@ -113,6 +113,19 @@ pub async fn purge_history(
     Ok(ExitCode::SUCCESS)
 }
 
+/// Whether the node of `database` confirms the purge at `position`. Fails if it cannot clear its disk cache.
+async fn is_erased(database: &Database, position: Position) -> slotdb::Result<bool> {
+    let is_confirmed = async || Ok(database.get_retention().await?.erased_position >= position);
+    if is_confirmed().await? {
+        return Ok(true);
+    }
+    match database.with_consistency(Consistency::Local).query(Query::KeyErasure { position }).await {
+        // The keys of an unfinished purge need not be hashed yet. A refusal may have moved the client to another node.
+        Ok(_) | Err(Error::InvalidInput(_)) => is_confirmed().await,
+        Err(error) => Err(error),
+    }
+}
+
 /// The nodes of `connection`, and their leader.
 async fn list_nodes(database: &Database, connection: &ConnectArgs) -> slotdb::Result<BTreeSet<String>> {
     Ok(connection.nodes.iter().cloned().chain(database.get_status().await?.leader_address).collect())
@@ -132,9 +145,9 @@ async fn wait_for_node(address: &str, options: ConnectOptions, position: Positio
             Err(Error::Refused(RefusalReason::Unavailable(reason))) => return Ok(Erasure::NodeAbsent(reason.into())),
             status => status.and(result)?,
         }
-        result = match database.get_retention().await {
-            Ok(status) if status.erased_position >= position => return Ok(Erasure::Confirmed),
-            status => status.map(drop),
+        result = match is_erased(&database, position).await {
+            Ok(true) => return Ok(Erasure::Confirmed),
+            result => result.map(drop),
         };
         tokio::time::sleep(POLL_INTERVAL).await;
     }

@@ -220,6 +220,32 @@ fn a_purge_fails_while_a_running_node_cannot_confirm_it() {
     assert!(is_named(&leader) || is_named(&follower), "{output:?}");
 }
 
+/// Opening a FIFO without a peer blocks, as any access to a stalled disk does.
+#[test]
+fn a_node_with_a_stalled_cache_disk_starts_and_a_purge_names_it() {
+    let (store, directory) = (Store::start(), tempfile::tempdir().unwrap());
+    let [running_cache, starting_cache] = ["running", "starting"].map(|name| directory.path().join(name));
+    let start_node = |cache: &Path| {
+        let flags = ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", "100", "--disk-cache-mib", "4"];
+        Server::start(store.create_command(LIVE, &flags).arg("--cache-directory").arg(cache))
+    };
+    std::fs::create_dir(&starting_cache).unwrap();
+    let leader = store.start_node(LIVE, "100");
+    run_client(&leader, &["create-table", "rows"]);
+    let follower = start_node(&running_cache);
+    let paths = [&running_cache, &starting_cache].map(|cache| cache.join("erasure-generation"));
+    let mut mkfifo = std::process::Command::new("mkfifo");
+    assert!(mkfifo.args(paths).arg(starting_cache.join("last-database")).status().unwrap().success());
+    std::thread::scope(|scope| {
+        scope.spawn(|| run_client(&start_node(&starting_cache), &["scan", "rows"]));
+        let mut command = leader.create_client_command(&["purge", "--timeout-ms", "5000"]);
+        command.env("SLOTDB_NODES", format!("{},{}", leader.addresses, follower.addresses));
+        let output = Output::collect(&mut command, b"").expect_exit_code(4);
+        assert!(output.stderr.contains("cannot clear its disk cache"), "{output:?}");
+        output.expect_error(&format!("{} has not confirmed the erasure", follower.addresses));
+    });
+}
+
 #[test]
 fn the_retention_is_seven_days_until_it_is_set() {
     let store = Store::start();

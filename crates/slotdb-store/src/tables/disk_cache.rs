@@ -14,6 +14,8 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::{Buf, BufMut, Bytes};
 use futures::FutureExt;
@@ -55,6 +57,8 @@ struct PageFile {
     generation: RwLock<u64>,
     generation_path: PathBuf,
     reservations: Mutex<Reservations>,
+    /// Every read is a miss while damaged pages wait to be discarded.
+    pending_discard_count: AtomicUsize,
     /// The read that may block.
     read_file: ReadFunction,
     threads: DiskThreads,
@@ -82,6 +86,7 @@ impl DiskCache {
             generation,
             generation_path,
             reservations,
+            pending_discard_count: AtomicUsize::new(0),
             read_file: File::read_exact_at,
             threads,
         };
@@ -126,6 +131,9 @@ impl TableStore for DiskCache {
     }
 
     fn read_copy(&self, name: TableName, range: Range<u64>) -> BoxFuture<'static, Option<Bytes>> {
+        if self.file.pending_discard_count.load(SeqCst) > 0 {
+            return ready(None).boxed();
+        }
         if range.end - range.start <= MAX_INLINE_READ_BYTES
             && let Ok(bytes) = self.file.read_range(name, &range, read_without_blocking)
         {
@@ -169,11 +177,18 @@ impl TableStore for DiskCache {
         Ok(())
     }
 
-    /// A write that is still pending may restore the pages. Their next read then fails and discards them again.
+    /// A write that is still pending may restore the pages, and a full queue keeps them. Their next read then fails and discards them again.
     fn discard_range(&self, name: TableName, range: Range<u64>) {
-        for page_index in to_page_indexes(&range) {
-            let _ = self.file.file.write_all_at(&[0; HEADER_BYTES], self.file.locate_entry(name, page_index).0);
-        }
+        let Ok(permit) = self.file.write_permits.clone().try_acquire_many_owned(ENTRY_BYTES as u32) else { return };
+        let file = self.file.clone();
+        file.pending_discard_count.fetch_add(1, SeqCst);
+        self.file.threads.start_write(move || {
+            for page_index in to_page_indexes(&range) {
+                let _ = file.file.write_all_at(&[0; HEADER_BYTES], file.locate_entry(name, page_index).0);
+            }
+            file.pending_discard_count.fetch_sub(1, SeqCst);
+            drop(permit);
+        });
     }
 }
 
@@ -316,7 +331,6 @@ fn to_page_indexes(range: &Range<u64>) -> Range<u64> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicUsize;
     use std::sync::atomic::Ordering::Relaxed;
     use std::time::Duration;
 

@@ -15,7 +15,7 @@ use crate::ObjectClient;
 
 /// A read that takes this long is a miss, and so is every other until it returns.
 const DISK_READ_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a checkpoint waits for an erasure, which then continues beside it.
+/// How long a checkpoint waits for an erasure, which then continues beside it, and a starting node for its file.
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(5);
 /// For reads, and again for writes. The runtime's 512 blocking threads also resolve host names and decode slots.
 const MAX_THREADS: usize = 64;
@@ -69,6 +69,17 @@ impl DiskThreads {
         });
         drop(task.detach());
     }
+}
+
+/// Blocks until `open` has returned on a thread of its own, or until [`ERASURE_TIMEOUT`] has passed.
+pub fn run_with_disk_timeout<T: Send + 'static>(
+    open: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::Builder::new().name("slotdb-disk".to_owned()).spawn(move || _ = sender.send(open()))?;
+    receiver.recv_timeout(ERASURE_TIMEOUT).map_err(|_| {
+        io::Error::new(io::ErrorKind::TimedOut, format!("the disk has not answered within {ERASURE_TIMEOUT:?}"))
+    })?
 }
 
 /// Holds the erasure that has exceeded [`ERASURE_TIMEOUT`], with its generation.

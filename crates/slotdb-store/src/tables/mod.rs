@@ -7,6 +7,7 @@ mod reservations;
 #[cfg(test)]
 mod tests;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 pub(crate) use bucket::read_budgeted_range;
@@ -14,6 +15,7 @@ use disk_cache::{DiskCache, UnopenedCache};
 use slotdb_lsm::table::{CacheConfig, TableCache, TableStore};
 
 pub(crate) use disk_threads::DiskErasure;
+pub use disk_threads::run_with_disk_timeout;
 
 use crate::{ObjectClient, StorageConfig};
 
@@ -22,7 +24,7 @@ pub fn create_table_cache(client: ObjectClient, config: &StorageConfig) -> Arc<T
     cache_config.resident_metadata_bytes =
         config.job_bytes.map_or(config.get_memory_budget().get_max_metadata_bytes(), u64::from);
     let store: Arc<dyn TableStore> = match &config.cache_directory {
-        Some(directory) => match DiskCache::open(client.clone(), directory, config.disk_cache_bytes) {
+        Some(directory) => match open_disk_cache(client.clone(), directory.clone(), config.disk_cache_bytes) {
             Ok(disk_cache) => {
                 cache_config.store_copy_bytes = config.disk_cache_bytes;
                 Arc::new(disk_cache)
@@ -35,4 +37,8 @@ pub fn create_table_cache(client: ObjectClient, config: &StorageConfig) -> Arc<T
         None => Arc::new(client),
     };
     TableCache::with_config(store, cache_config)
+}
+
+fn open_disk_cache(client: ObjectClient, directory: PathBuf, capacity_bytes: u64) -> std::io::Result<DiskCache> {
+    run_with_disk_timeout(move || DiskCache::open(client, &directory, capacity_bytes))
 }
