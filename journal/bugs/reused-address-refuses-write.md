@@ -10,4 +10,4 @@ Found by a tester, a model.
 
 **Test.** `denial_at_the_given_address_fails_a_write_only_after_every_learned_node_has_failed`.
 
-**Cost.** A denial that every node gives, such as of a revoked token, arrives a round of handshakes later, or about 2.4 s later if a learned node is silent.
+**Cost.** A denial that every node gives, such as of a revoked token, arrives a round of handshakes later. See also [the regression](silent-learned-node-delays-denial.md).

@@ -6,6 +6,6 @@ Found by a test of the mirror on a busy machine.
 
 **Cause.** The client took the version from the node's status, which shows version 4 until the node has replayed the raise. Schemas and included fields used the same check.
 
-**Fix.** Before it refuses, the client makes a strong read and asks again. `drain` and `transfer-leader` still take the first status, and can refuse on such a node.
+**Fix.** Before it refuses, the client makes a strong read and asks again. `drain` and `transfer-leader` had their own copy of the check, and now use this one.
 
-**Test.** `node_that_is_still_replaying_reports_no_old_cluster_version_to_a_purge`.
+**Tests.** `node_that_is_still_replaying_reports_no_old_cluster_version_to_a_purge` and `transfer_to_a_node_that_is_still_replaying_waits_for_its_cluster_version`.

@@ -4,8 +4,10 @@
 //! - Without a connection, a learned node is tried only once every given address has failed its handshake or left the list.
 //! - Those attempts run beside the given ones, and their failures are ignored, so they delay and fail nothing.
 //! - A denial at a given address, which may belong to another database by now, counts only once every learned node has failed.
+//!   For a denied token or certificate, a node whose handshake is overdue has failed, although its attempt continues.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use slotdb_format::ids::ConnectionId;
 use slotdb_format::time::Instant;
@@ -40,9 +42,18 @@ impl Discovery {
     }
 
     /// Whether `denial` by the given addresses fails the waiting requests. A seal is that of the client's own database.
-    pub fn confirm_denial(&mut self, denial: &RefusalReason) -> bool {
+    /// `handshake_duration` is that of the last connection that was open.
+    pub fn confirm_denial(&mut self, now: Instant, denial: &RefusalReason, handshake_duration: Duration) -> bool {
+        let overdue_deadline = (now + MAX_CONNECT_TIMEOUT) - (CONNECT_TIMEOUT + handshake_duration * 2);
+        let is_overdue = |address: &String| {
+            matches!(denial, RefusalReason::PermissionDenied(_))
+                && self
+                    .attempts
+                    .values()
+                    .any(|(attempted, deadline)| attempted == address && *deadline <= overdue_deadline)
+        };
         let is_confirmed = matches!(denial, RefusalReason::Sealed(_))
-            || self.addresses.iter().all(|address| self.failed_addresses.contains(address));
+            || self.addresses.iter().all(|address| self.failed_addresses.contains(address) || is_overdue(address));
         if is_confirmed {
             self.failed_addresses.clear();
         }

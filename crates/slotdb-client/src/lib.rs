@@ -378,7 +378,7 @@ impl Client {
             self.pending.requeue_in_flight();
         }
         if let Some(denial) = self.link.handle_closed(now, reason)
-            && self.discovery.confirm_denial(&denial)
+            && self.discovery.confirm_denial(now, &denial, self.link.handshake_duration)
         {
             self.fail_waiting_requests(&denial);
         }

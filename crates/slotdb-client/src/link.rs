@@ -40,6 +40,8 @@ pub(super) struct Link {
     silent: Option<SilentConnection>,
     /// [`Liveness::busy_until`] of the last connection that was open.
     busy_until: Instant,
+    /// Of that connection too.
+    pub handshake_duration: Duration,
     /// Whether the open connection has carried [`ClientRequest::Subscribe`].
     is_subscribed: bool,
     pub discovers_nodes: bool,
@@ -122,6 +124,7 @@ impl Link {
             state: State::Closed { backoff_end: Instant::default() },
             silent: None,
             busy_until: Instant::default(),
+            handshake_duration: Duration::ZERO,
             is_subscribed: false,
             discovers_nodes: false,
             last_clock_report: None,
@@ -210,7 +213,7 @@ impl Link {
 
     fn open_connection(&mut self, now: Instant, handshake_duration: Duration) {
         let mut liveness = Box::new(Liveness::new(handshake_duration));
-        liveness.busy_until = self.busy_until;
+        (liveness.busy_until, self.handshake_duration) = (self.busy_until, handshake_duration);
         // Other threads run a node's handshakes, so only a pong shows that it is less busy than the silent one.
         if self.silent.is_some() {
             liveness.queue_ping(now, PING_DELAY + self.get_ping_timeout());

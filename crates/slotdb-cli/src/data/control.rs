@@ -5,7 +5,6 @@ use std::process::ExitCode;
 use anyhow::{Context, anyhow, bail};
 use slotdb::{ConnectOptions, Database, Error, NodeControl, NodeRole, RefusalReason};
 use slotdb_flags::ConnectArgs;
-use slotdb_format::cluster_version::ClusterVersion;
 
 use super::output::Incomplete;
 
@@ -44,9 +43,8 @@ async fn run_control(NodeArgs { address, connection }: &NodeArgs, control: NodeC
     let options = ConnectOptions { discover_nodes: false, ..connection.load_options()? };
     let timeout_ms = options.timeout.as_millis();
     let database = Database::connect_with_options([address], options).await?;
-    let cluster_version = database.get_status().await?.cluster_version;
-    if cluster_version < ClusterVersion::V5.to_number() {
-        bail!("the cluster has version {cluster_version}; finish its upgrade first, or stop the node with SIGTERM");
+    if !database.has_cluster_version_5().await? {
+        bail!("the cluster has version 4; finish its upgrade first, or stop the node with SIGTERM");
     }
     let advice = match control {
         NodeControl::Drain => "the node may go on draining; run the command again to wait, or with --undo",

@@ -1,5 +1,7 @@
 //! `drain` and `transfer-leader` on real nodes.
 
+use slotdb_emulator::{Fault, FaultKind, Operation};
+
 use crate::process::Server;
 use crate::store::*;
 
@@ -37,4 +39,21 @@ fn leadership_moves_to_the_named_node_and_leaves_a_drained_one() {
         .for_each(|node| drop(first.run_client(&["drain", &node.addresses]).expect_exit_code(0)));
     let output = first.run_client(&["drain", &second.addresses, "--timeout-ms", "3000"]);
     output.expect_exit_code(4).expect_error("the node may go on draining");
+}
+
+#[test]
+fn transfer_to_a_node_that_is_still_replaying_waits_for_its_cluster_version() {
+    let store = Store::start();
+    let start_node = || Server::start(&mut store.create_command(LIVE, &["bench", "node", "--listen", "127.0.0.1:0"]));
+    run_client(&start_node(), &["create-table", "rows"]);
+    let fault = Fault::new(FaultKind::Refuse).with_operation(Operation::Get);
+    store.emulator.add_fault(fault.with_key_substring("/log/00000000000000000001")).unwrap();
+    let node = start_node();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            store.emulator.clear_faults();
+        });
+        node.run_client(&["transfer-leader", &node.addresses]).expect_exit_code(0);
+    });
 }

@@ -125,3 +125,31 @@ fn denial_at_the_given_address_fails_a_write_only_after_every_learned_node_has_f
         assert_eq!(scenario.get_result(started).map(|result| result.is_ok()), Some(is_learned_node_serving));
     }
 }
+
+#[test]
+fn denied_token_is_reported_within_half_a_second_beside_a_silent_learned_node() {
+    let mut scenario = Scenario::with_config(7, 1, ClientLimits::default());
+    scenario.client = scenario.client.with_discovery(true);
+    let (started, _) = scenario.send_transaction();
+    send_list(&mut scenario, &["denying:1", "silent:1"]);
+    scenario.commit_intent(started, 5);
+    scenario.accepts_connections = false;
+    scenario.reset_connection();
+    let started = scenario.start_request(create_transaction(1));
+    let create_denial = || CloseReason::Denied(RefusalReason::PermissionDenied("the token is revoked".into()));
+    for step_index in 0..50 {
+        let result = scenario.get_result(started);
+        assert!(
+            step_index >= 15 || result.is_none(),
+            "the silent node had only {step_index} steps to answer: {result:?}"
+        );
+        scenario.close_connection(create_denial());
+        for (connection_id, _) in scenario.learned_attempts.drain(..).filter(|(_, address)| address == "denying:1") {
+            scenario.client.handle_closed(scenario.now, connection_id, create_denial());
+        }
+        scenario.run_step();
+        scenario.advance_ms(10);
+    }
+    let result = scenario.get_result(started);
+    assert!(matches!(result, Some(Err(ClientError::Refused(RefusalReason::PermissionDenied(_))))), "{result:?}");
+}

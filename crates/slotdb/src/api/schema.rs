@@ -246,7 +246,8 @@ impl Database {
     }
 
     /// A node reports an earlier version until it has replayed the log, which a strong read waits for.
-    async fn has_cluster_version_5(&self) -> Result<bool> {
+    #[doc(hidden)]
+    pub async fn has_cluster_version_5(&self) -> Result<bool> {
         let is_reported =
             async || self.get_status().await.map(|status| status.cluster_version >= ClusterVersion::V5.to_number());
         if is_reported().await? {
