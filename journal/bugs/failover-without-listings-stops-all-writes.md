@@ -20,6 +20,7 @@ both faults within that time, or listings that fail only for every successor.
 | A flag in the lease or `resume-slot` | They are overwritten without a condition, so a late PUT could clear it |
 | A flag in the catalog | Released nodes drop it from their checkpoints, and the first insert would wait for a commit |
 | Names that a successor can guess, and GETs in place of the listing | It would end the remaining wait. But the range of names must be durable before it is used and covers thousands of objects, and the names could not hold [the log time](successor-logs-stored-insert-late.md) |
+| A standby that learns each confirmed object before its insert is acknowledged | It would end the wait while that standby lives. But each acknowledgement would wait for the standby, and `direct-path` would have to name it: a new safety rule. Not built |
 
 **Tests.** `failover_without_listings_commits_ordinary_writes_once_the_stored_inserts_are_logged`, `failover_without_listings_holds_ordinary_writes_while_a_stored_insert_is_not_logged` and
 `takeover_without_listings_commits_writes_of_ordinary_tables`. The model check has 24,098 to 1,041,387 states for three new bounds, and finds seven new planted bugs. An eighth, releasing writes of

@@ -21,4 +21,4 @@ The simulation models the connection's timeout. `silent_peer_fails_the_requests_
 
 **Cost.** In an outage of the store, a node dials every member and not three. A pause of a peer for over 2 s fails its jobs and reads, which are repeated elsewhere.
 
-**Left.** Followers past rank 62 are no routes. If the log advances, and the only node that can read the tables has no link to the leader, it does not take over, so writes that need a stored row fail: `known_issue_only_node_that_can_read_the_tables_does_not_lead_without_a_link_to_the_leader`.
+**Left.** Followers past rank 62 are no routes. [A node without a link to the leader](blocked-leader-beside-cut-off-node.md) needed another fix.

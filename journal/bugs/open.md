@@ -10,16 +10,12 @@
 | The rest of overload, known bugs 4.1 to 4.9 | See the section Load of the known issues | See [admission](../admission.md), [read turns](../read-turns.md) and [catching up](../catching-up.md) |
 | A fifth of the reads fail at scale 1 on one machine, a regression | [Not traced](reads-fail-on-a-full-machine.md) | No expected failure |
 | Past 700 million keys, 4 GiB do not hold the filters, the rest of 4.7 | The leader probes every run itself | Probes at the owners of the tables. [A larger machine](filters-limited-to-one-gibibyte.md) is used. `known_issue_new_keys_need_reads_once_the_filters_exceed_the_memory` |
-| The only node that can read the tables does not lead without a link, the rest of 5.4 | The log advances, so nothing shows it a fault | It has an expected failure |
 | A failover at peak misses its target (4.8), and so does [a restart of twelve nodes](../slow-leader-on-separate-machines.md#a-restart-of-all-twelve) | The median slowest hold was 343 ms, against 289 with 0.5.0. [A late pre-vote](restarted-follower-votes-late.md) is fixed, but that was not measured again | See [catching up](../catching-up.md) |
-| Late denials, a regression of the fix of 5.8: a client with one address and a paused learned node gets a denial after 2.4 s, where 0.5.0 took 0.3 | It waits for the handshake with each learned node | No expected failure |
-| `purge` ran for over 150 s beside a follower's stalled cache disk, as in 0.5.0 | By reading, the command's wait for that node has no end | No expected failure |
-| A cut-off node refuses recent times on an idle database, 5.10 | `AdvanceLog` has no path through the inbox | Not attempted. It has an expected failure |
-| Panics from peers' durations, a decreasing batch time and a malformed reserved value, the rest of 5.11 | Unchecked arithmetic and assertions | Extend the fuzz targets. No expected failure |
+| A failover while `direct-path` is open and no node can list the inbox stalls ordinary writes, the rest of 5.10 | Only a listing shows whether an acknowledged insert is missing from the log | [Each option](failover-without-listings-stops-all-writes.md) is a new safety rule. It has an expected failure |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
 
 These tests can fail: [`.ci/upgrade`](starved-upgrade-refuses-old-clients.md), [`.ci/stores`](azurite-accepts-no-connections.md) and the audits on a machine without free CPU time.
-`fault_of_every_node_deposes_nobody...` fails 2 of the seeds 100 to 599 at the commit below: in 218 and 307 a fault of all nodes causes one takeover. They are not traced. None exceeds the budget of repeats. A failover stalls while no node can list the inbox.
+`fault_of_every_node_deposes_nobody...` fails 2 of the seeds 100 to 599 at the commit below: in 218 and 307 a fault of all nodes causes one takeover. They are not traced. None exceeds the budget of repeats.
 
 ## Seeds that fail
 

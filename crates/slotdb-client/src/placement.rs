@@ -16,8 +16,8 @@ use slotdb_format::wire::{Advice, ClientRequest, ClientResponse, Placement};
 
 use super::link::Node;
 use super::liveness::Liveness;
-use super::pending::{PendingRequest, Phase};
-use super::{Client, ClientOutput};
+use super::pending::{Body, PendingRequest, Phase};
+use super::{Client, ClientError, ClientOutput, RefusalReason};
 
 /// Bounds the handshakes that one piece of advice causes in a large cluster. The node repeats its advice.
 const MAX_PROBE_COUNT: usize = 4;
@@ -124,7 +124,7 @@ impl Client {
                         let silence = liveness.handle_pong(now);
                         self.record_pong(now, silence);
                     }
-                    ClientResponse::Advice(Advice { placement: Placement::Leave, .. }) => self.close_secondary(),
+                    ClientResponse::Advice(Advice { placement: Placement::Leave, .. }) => self.leave_secondary(),
                     ClientResponse::Advice(_)
                     | ClientResponse::CreditLimit(_)
                     | ClientResponse::CreditLimits(_)
@@ -145,12 +145,7 @@ impl Client {
         if let Some((_, Secondary::Draining { request_ids, .. })) =
             self.relocation.secondary.take_if(|(id, _)| *id == connection_id)
         {
-            for request_id in request_ids {
-                if self.pending.get_mut(request_id).is_some_and(|request| request.is_in_flight()) {
-                    self.pending.mark_ambiguous(request_id);
-                    self.pending.set_phase(request_id, Phase::Queued);
-                }
-            }
+            self.requeue_requests(request_ids);
         }
     }
 
@@ -199,7 +194,32 @@ impl Client {
         self.pending.send_queue.inherit_credit_limits();
         self.pending.send_queue.inherit_rate_limits();
         if self.relocation.is_leaving {
+            self.leave_secondary();
+        }
+    }
+
+    /// Resends the requests of the replaced connection, except the reads that a node has refused as unavailable. The node
+    /// that is cut off may be the only one that can read their objects.
+    fn leave_secondary(&mut self) {
+        let Some((_, Secondary::Draining { request_ids, .. })) = &mut self.relocation.secondary else { return };
+        let is_kept = |request: &PendingRequest| {
+            matches!(request.body, Body::Read { .. })
+                && matches!(request.last_refusal, Some(ClientError::Refused(RefusalReason::Unavailable(_))))
+        };
+        let is_resent = |id: &mut RequestId| !self.pending.get_mut(*id).is_some_and(|request| is_kept(request));
+        let resent_ids = Vec::from_iter(request_ids.extract_if(.., is_resent));
+        if request_ids.is_empty() {
             self.close_secondary();
+        }
+        self.requeue_requests(resent_ids);
+    }
+
+    fn requeue_requests(&mut self, request_ids: Vec<RequestId>) {
+        for request_id in request_ids {
+            if self.pending.get_mut(request_id).is_some_and(|request| request.is_in_flight()) {
+                self.pending.mark_ambiguous(request_id);
+                self.pending.set_phase(request_id, Phase::Queued);
+            }
         }
     }
 

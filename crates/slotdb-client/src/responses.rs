@@ -17,7 +17,8 @@ use super::{Acknowledgement, Client, ClientError, ClientOutput, RefusalReason, R
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Retries to an overloaded node back off, or they would keep it overloaded.
 const MAX_RETRY_DOUBLINGS: usize = 4;
-/// A request that every node has refused moves the connection on only one refusal in this many.
+/// A request that every node has refused moves the connection on only one refusal in this many. A read moves it on
+/// each, if its refusals take about as long on average as that many retry delays.
 const REFUSALS_PER_FAILOVER: usize = 20;
 
 impl Client {
@@ -205,6 +206,8 @@ impl Client {
         request.refusal_count += 1;
         request.last_refusal = Some(error.clone().into());
         let (refusal_count, is_stored, is_abort) = (request.refusal_count, request.is_stored(), request.is_abort());
+        let is_slow_read = matches!(request.body, Body::Read { .. })
+            && now - request.start >= RETRY_DELAY * (refusal_count * REFUSALS_PER_FAILOVER / 2) as u32;
         let is_ambiguous = matches!(&request.body, Body::Write(write) if write.is_ambiguous);
         let has_attachment = matches!(&request.body, Body::Write(write) if write.has_attachment);
         let denial_code = match error {
@@ -227,7 +230,7 @@ impl Client {
                 if has_untried_node {
                     self.pending.set_phase(request_id, Phase::Queued);
                 }
-                if has_untried_node || refusal_count.is_multiple_of(REFUSALS_PER_FAILOVER) {
+                if has_untried_node || is_slow_read || refusal_count.is_multiple_of(REFUSALS_PER_FAILOVER) {
                     self.link.start_drain(now);
                 }
             }

@@ -91,6 +91,8 @@ pub struct StoreAccess {
     /// The longest such time of a class of its reads or listings, and of a class of its reads of tables.
     pub read_silence: Duration,
     pub table_silence: Duration,
+    /// As `table_silence`, for the archive and the checkpoints.
+    pub history_silence: Duration,
     /// As `read_silence`, without the listings.
     pub get_silence: Duration,
     /// The same for a class of its PUTs, once one of them has failed. An upload that is only slow does not count.

@@ -91,7 +91,7 @@ pub async fn run_history_read(
         let _node_permit = context.reads.history_permits.acquire().await.ok()?;
         Some((read.await, Some(permit)))
     };
-    finish_read(context, &output, request_id, timeout, refuse_after_panic(request_id, read)).await;
+    finish_read(context, &output, request_id, (timeout, true), refuse_after_panic(request_id, read)).await;
 }
 
 /// The first poll takes the read's permits or its position in the queue, so the runtime's own
@@ -110,7 +110,7 @@ fn poll_or_spawn(context: &Arc<Context>, output: &SharedOutput, job: ReadJob, fi
         context
             .runtimes
             .read
-            .spawn(async move { finish_read(&task_context, &output, request_id, timeout, read).await });
+            .spawn(async move { finish_read(&task_context, &output, request_id, (timeout, false), read).await });
         None
     })
 }
@@ -121,7 +121,7 @@ async fn finish_read(
     context: &Context,
     output: &SharedOutput,
     request_id: RequestId,
-    timeout: Duration,
+    (timeout, is_history_read): (Duration, bool),
     read: impl Future<Output = Completion>,
 ) {
     let queue = output.lock().get_read_queue();
@@ -131,7 +131,7 @@ async fn finish_read(
         biased;
         result = &mut read => result.unwrap_or_else(|_| refuse_read(context, request_id)),
         () = queue.wait_until_closed() => None,
-        () = context.store_access.wait_for_loss() => {
+        () = context.store_access.wait_for_loss(is_history_read) => {
             refused_read_lock = context.store_access.refused_read_lock.try_lock().ok();
             let refusal = Refusal::Unavailable("the read needs the store, which this node cannot use".to_owned());
             Some((EncodedResponse::new(request_id, Err(refusal.into())), None))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use slotdb_cluster::Node;
 
-/// While the tables are lost, a read that takes this long is refused.
+/// While the objects that it needs are lost, a read that takes this long is refused.
 const SLOW_READ_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -14,6 +14,7 @@ pub struct StoreAccess {
     is_lost: AtomicBool,
     pub is_drained: AtomicBool,
     are_tables_lost: AtomicBool,
+    is_history_lost: AtomicBool,
     is_isolated: AtomicBool,
     /// Held by the refused read that is not cancelled. Only its answer can show that the store is slow and not lost.
     pub refused_read_lock: tokio::sync::Mutex<()>,
@@ -25,6 +26,7 @@ impl StoreAccess {
         self.is_drained.store(node.is_drained(), Relaxed);
         self.is_lost.store(node.is_store_lost(), Relaxed);
         self.are_tables_lost.store(node.are_tables_lost(), Relaxed);
+        self.is_history_lost.store(node.is_history_lost(), Relaxed);
         self.is_isolated.store(node.is_isolated(), Relaxed);
     }
 
@@ -43,11 +45,12 @@ impl StoreAccess {
         self.is_isolated.load(Relaxed)
     }
 
-    /// Runs beside a read. Returns once that read is slow and the node cannot read the tables.
-    pub async fn wait_for_loss(&self) {
+    /// Runs beside a read. Returns once that read is slow and the node cannot read the tables, or the history if
+    /// `is_history_read`.
+    pub async fn wait_for_loss(&self, is_history_read: bool) {
         loop {
             tokio::time::sleep(SLOW_READ_DURATION).await;
-            if self.are_tables_lost() {
+            if self.are_tables_lost() || (is_history_read && self.is_history_lost.load(Relaxed)) {
                 return;
             }
         }

@@ -99,7 +99,12 @@ impl RouteSelector {
                 if class.method == Method::Get {
                     access.get_silence = access.get_silence.max(state.silence.get_observed_duration(now));
                 }
-                if class.method == Method::Get && &*class.directory == "tables" {
+                let directory_silence = match &*class.directory {
+                    "tables" => Some(&mut access.table_silence),
+                    "archive" | "checkpoints" => Some(&mut access.history_silence),
+                    _ => None,
+                };
+                if let Some(directory_silence) = directory_silence.filter(|_| class.method == Method::Get) {
                     // Reads that are as slow as the latest answered one must not be refused.
                     let latency = state.latest_latency;
                     // Nor does any time count after attempts that were only cancelled, as when a peer's cache was faster.
@@ -107,7 +112,7 @@ impl RouteSelector {
                         true => state.silence.get_duration(now),
                         false => state.silence.get_observed_duration(now),
                     };
-                    access.table_silence = access.table_silence.max(silence.saturating_sub(latency * 2));
+                    *directory_silence = silence.saturating_sub(latency * 2).max(*directory_silence);
                 }
             } else if class.is_regional() && class.method == Method::Put && state.silence.has_failure() {
                 access.write_silence = access.write_silence.max(state.silence.get_observed_duration(now));

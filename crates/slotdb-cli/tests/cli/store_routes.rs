@@ -6,9 +6,18 @@ use slotdb_emulator::{Fault, FaultKind, Operation};
 use crate::process::{Output, Server};
 use crate::store::*;
 
-/// The nodes start after the checkpoint, so only the archive has the results of the key.
 #[test]
 fn node_that_cannot_read_the_archive_answers_lookups() {
+    check_lookups_beside_archive_fault(&["--listen", "127.0.0.1:0"]);
+}
+
+#[test]
+fn lookups_move_to_the_only_node_that_can_read_the_archive_although_it_is_cut_off() {
+    check_lookups_beside_archive_fault(&ISOLATION);
+}
+
+/// The nodes start after the checkpoint, so only the archive has the results of the key.
+fn check_lookups_beside_archive_fault(healthy_flags: &[&str]) {
     let store = Store::start();
     let node = store.start_node(LIVE, "100");
     run_client(&node, &["create-table", "rows"]);
@@ -17,10 +26,14 @@ fn node_that_cannot_read_the_archive_answers_lookups() {
     Output::collect(&mut node.create_client_command(&["transaction"]), transaction.as_bytes()).expect_exit_code(0);
     store.wait_for_checkpoint(&put_row(&node, &["rows", "2", "0"]));
     drop(node);
-    let [faulty, healthy] = ["faulty", "healthy"].map(|access_key_id| {
-        let mut command = store.create_command(LIVE, &["bench", "node", "--listen", "127.0.0.1:0"]);
-        Server::start(command.env("AWS_ACCESS_KEY_ID", access_key_id))
-    });
+    let start_node = |access_key_id, flags: &[&str]| {
+        let mut command = store.create_command(LIVE, &["bench", "node"]);
+        Server::start(command.args(flags).env("AWS_ACCESS_KEY_ID", access_key_id))
+    };
+    // With a follower, the leader is not replaced by a node that is cut off.
+    let [faulty, _follower] = [(); 2].map(|()| start_node("faulty", &["--listen", "127.0.0.1:0"]));
+    run_client(&faulty, &["scan", "rows"]);
+    let healthy = start_node("healthy", healthy_flags);
     let fault = Fault::new(FaultKind::InternalError).with_operation(Operation::Get).with_key_substring("/archive/");
     store.emulator.add_fault(fault.with_client("faulty")).unwrap();
     let arguments = ["lookup-key", "key"];
@@ -30,6 +43,9 @@ fn node_that_cannot_read_the_archive_answers_lookups() {
     // Each client connects to a random address, and has the default timeout.
     command.env_remove("SLOTDB_TIMEOUT_MS");
     let lookups: Vec<_> = (0..24).map(|_| command.spawn().unwrap()).collect();
-    let exit_codes: Vec<_> = lookups.into_iter().map(|mut lookup| lookup.wait().unwrap().code()).collect();
-    assert_eq!(exit_codes, [Some(0); 24], "a lookup failed beside a healthy node");
+    let outputs: Vec<_> = lookups.into_iter().map(|lookup| Output::from(lookup.wait_with_output().unwrap())).collect();
+    assert!(
+        outputs.iter().all(|output| output.exit_code == Some(0)),
+        "a lookup failed beside a healthy node: {outputs:?}"
+    );
 }

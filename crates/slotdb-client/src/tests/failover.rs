@@ -212,6 +212,25 @@ fn unavailable_tries_every_node_and_stays_a_definite_refusal() {
 }
 
 #[test]
+fn read_that_every_node_has_refused_slowly_moves_after_each_further_refusal() {
+    let mut scenario = Scenario::with_config(7, 2, ClientLimits::default());
+    let (query, min_position) = (Query::Tables, Position(0));
+    let read = Request::Read { query, consistency: Consistency::Strong, min_position, unfolded: None };
+    let request_id = scenario.start_request(read).request_id;
+    for refusal_count in 0..6 {
+        assert_eq!(scenario.node_indexes.len(), refusal_count + 1);
+        scenario.take_messages();
+        for _ in 0..25 {
+            scenario.advance_ms(20);
+            scenario.take_messages().iter().for_each(|_ping| scenario.respond(ClientResponse::Pong));
+        }
+        let result = Err(Refusal::Unavailable("the read needs the store".to_owned()).into());
+        scenario.respond(ClientResponse::Read { request_id, result });
+        scenario.advance_ms(60);
+    }
+}
+
+#[test]
 fn denial_fails_requests_only_after_every_node_was_tried() {
     let mut scenario = Scenario { accepts_connections: false, ..Scenario::new() };
     let started = scenario.start_request(Request::Status);

@@ -28,6 +28,10 @@ pub(super) struct LeaderActivity {
     pub denied_at: Instant,
     /// This node has led, and has not heard its successor.
     pub was_deposed: bool,
+    /// See [`super::Follower::blocked_until`].
+    pub blocked_until: Instant,
+    /// See [`super::Follower::record_impairment`].
+    pub is_impaired: bool,
 }
 
 impl LeaderActivity {
@@ -61,8 +65,13 @@ pub(super) fn get_acquisition_time(
     let lease_expiry = if has_holder_stopped { Instant(0) } else { watch.changed_at + lease_timeout };
     // Every other node writes through the inbox while a leader has no followers. A node that has led leaves that leader
     // alone, or the two would replace each other in turn.
-    let may_replace = !activity.was_deposed || is_planted(PlantedBug::DeposedLeaderReplacesSuccessor);
-    let isolation_expiry = watch.followerless_since.filter(|_| may_replace).map(|since| since + lease_timeout * 2);
+    // A blocked leader has tried every node that it reaches, so this one may be the only node whose reads work.
+    let (may_replace, timeout) = match watch.get_lease().is_some_and(|lease| lease.is_blocked) {
+        true => (!activity.is_impaired, lease_timeout),
+        false => (!activity.was_deposed || is_planted(PlantedBug::DeposedLeaderReplacesSuccessor), lease_timeout * 2),
+    };
+    let isolation_expiry =
+        (watch.followerless_since.filter(|_| may_replace)).map(|since| (since + timeout).max(activity.blocked_until));
     let store_timeout = timeouts.get_store_timeout();
     let skipped_duration = if has_holder_stopped && !ends_with_fence { store_timeout * 2 } else { Duration::ZERO };
     let log_timeout = takeover_timeout - (skipped_duration + startup_duration).min(store_timeout * 5 / 2);

@@ -187,6 +187,7 @@ impl Search {
             has_followers: false,
             resume_slot,
             is_idle: false,
+            is_blocked: false,
         };
         let condition =
             self.lease.get_condition().filter(|_| tail.get_end_slot() >= resume_slot && clock.has_resumed())?;

@@ -93,6 +93,11 @@ impl Follower {
             && (!self.is_unfit || heartbeat.stall >= timeouts.get_silence_limit() * 2 + turn)
     }
 
+    /// `is_impaired` says that some of this node's requests to the store fail now, on each of its routes.
+    pub fn record_impairment(&mut self, is_impaired: bool) {
+        self.search.iter_mut().for_each(|search| search.activity.is_impaired = is_impaired);
+    }
+
     /// Contacts every address at which a leader or its successor could be, and reads or writes the lease.
     /// Returns the time from which the lease needs a round of reading the log.
     pub(super) fn run_search(
@@ -116,6 +121,7 @@ impl Follower {
             links.add_address(address);
             is_absent &= links.is_not_leader(address);
         }
+        search.activity.blocked_until = self.blocked_until;
         search.activity.set_absent(is_absent, &search.lease);
         search.is_holder_refusing = search.lease.get_lease().is_some_and(|lease| links.is_refused(&lease.address));
         // The lease rule has waited for the detection delay already, and its conditional PUT picks one of two nodes.

@@ -1,7 +1,7 @@
 //! The writer that packs the submissions of a node without a leader into inbox objects.
 //!
 //! Every attempt uses a new name, so an ambiguous PUT needs no read and no object is overwritten.
-//! A duplicate is folded as a no-op.
+//! A duplicate is folded as a no-op. An object without a submission asks the leader for an entry at the present log time.
 
 pub(crate) mod abort_list_reader;
 pub(crate) mod abort_list_writer;
@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use slotdb_format::ids::{IntentId, NodeId};
+use slotdb_format::limits::MAX_FOLD_AGE;
 use slotdb_format::store::{InboxName, ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
@@ -32,6 +33,9 @@ const MAX_OBJECTS_IN_FLIGHT: usize = 32;
 const MAX_OBJECTS_PER_PUT_LATENCY: u32 = 8;
 /// An inbox object, a segment or a forwarded message ends before the submission that would exceed this size.
 pub(super) const GROUP_BYTES: usize = 1 << 20;
+
+/// The shortest time between two empty objects of one node. A leader finds each within this time.
+const EMPTY_OBJECT_INTERVAL: Duration = MAX_FOLD_AGE;
 
 /// The time between two inbox objects of one node.
 pub(super) fn get_object_interval(min_interval: Duration, effects: &Effects) -> Duration {
@@ -83,6 +87,7 @@ pub(super) struct InboxWriter {
     unstored: BTreeMap<u64, UnstoredObject>,
     last_number: u64,
     next_object_at: Instant,
+    next_empty_object_at: Instant,
 }
 
 impl InboxWriter {
@@ -93,6 +98,15 @@ impl InboxWriter {
             unstored: BTreeMap::new(),
             last_number: FIRST_OBJECT_NUMBER,
             next_object_at: Instant(0),
+            next_empty_object_at: Instant(0),
+        }
+    }
+
+    /// Queues an empty object. The caller repeats the call for as long as it needs the entry.
+    pub fn request_entry(&mut self, now: Instant) {
+        if now >= self.next_empty_object_at && self.queue.is_empty() {
+            self.next_empty_object_at = now + EMPTY_OBJECT_INTERVAL;
+            self.queue.0.push_back(SubmissionGroup::default());
         }
     }
 

@@ -353,6 +353,13 @@ impl Ingress {
         submissions.into_iter().for_each(|submission| self.forward_queue.submissions.push(submission));
     }
 
+    /// Does through the inbox what [`PeerMessage::AdvanceLog`] does, if this node cannot reach the leader.
+    pub fn request_entry(&mut self, now: Instant, view: &LeaderView) {
+        if view.health == LeaderHealth::Unreachable {
+            self.inbox.request_entry(now);
+        }
+    }
+
     /// Sends every forwarded submission again.
     pub fn forward_pending(&mut self) {
         self.forward_queue.generation = self.forward_queue.generation.wrapping_add(1);

@@ -75,6 +75,8 @@ pub(super) struct FoldTask {
     /// A search that starts before this time is followed by the next after `BUSY_SEARCH_INTERVAL`.
     busy_until: Instant,
     pub is_idle: bool,
+    /// A search has found an empty object, with which a node that cannot reach this one asks for an entry.
+    pub is_entry_requested: bool,
     found: BTreeMap<FoldOrder, FoundObject>,
     found_bytes: usize,
     /// The first search has been queued, and its reserved objects have been sequenced.
@@ -173,6 +175,7 @@ impl FoldTask {
         if let Some(object) = search.handle_response(now, tag, response, is_queued) {
             self.next_search_at = self.next_search_at.min(search.started_at + BUSY_SEARCH_INTERVAL);
             self.busy_until = search.started_at + SEARCH_INTERVAL;
+            self.is_entry_requested |= object.submissions.is_empty();
             self.found_bytes += object.submissions.get_byte_count();
             self.found.insert(get_fold_order(object.name), object);
         }

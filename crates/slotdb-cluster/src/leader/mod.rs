@@ -74,6 +74,8 @@ pub(super) struct Leader {
     pub is_blocked: bool,
     /// How long a class of the reads that its writes need has had no answer on any route. Zero below the silence limit.
     pub blocked_duration: Duration,
+    /// See [`Lease::is_blocked`].
+    pub is_lease_blocked: bool,
     log_time: Timestamp,
     /// The highest value that this node's estimate of log time has had while it was current and the sequencer ran.
     max_estimate: Timestamp,
@@ -107,6 +109,7 @@ impl Leader {
             routes: StoreAccess { has_peer_route: true, ..StoreAccess::default() },
             is_blocked: false,
             blocked_duration: Duration::ZERO,
+            is_lease_blocked: false,
             member_list: MemberList::default(),
             isolation: Isolation::default(),
             barriers: Barriers::default(),
@@ -542,6 +545,9 @@ impl Leader {
             let pending_times = replica.state.get_snapshot().get_time().add_offset_ms(1)..=self.log_time;
             let due_at = replica.state.get_checkpoint().next_due_at.filter(|due_at| pending_times.contains(due_at));
             awaited_time = self.barriers.take_awaited_time().max(due_at.unwrap_or_default());
+            if std::mem::take(&mut self.fold.is_entry_requested) {
+                awaited_time = awaited_time.max(self.log_time);
+            }
             self.scheduler.request_batches(now, writer, self.config.tuning.zonal_policy.is_none(), effects);
         }
         // A write that waited in the scheduler for the claim would get whichever time the clock allows then.
@@ -582,7 +588,7 @@ impl Leader {
         timeouts: &Timeouts,
         effects: &mut Effects,
     ) {
-        let is_idle = self.is_idle(now) && self.followers.has_several_ranked(now);
+        let is_idle = !self.is_lease_blocked && self.is_idle(now) && self.followers.has_several_ranked(now);
         let extension =
             if is_idle && self.is_lease_idle { IDLE_RENEWAL_INTERVAL - RENEWAL_INTERVAL } else { Duration::ZERO };
         if now >= self.renew_lease_at + extension
@@ -599,6 +605,7 @@ impl Leader {
                 has_followers,
                 resume_slot: cursor.resume_slot,
                 is_idle,
+                is_blocked: self.is_lease_blocked,
             };
             self.is_lease_idle = is_idle;
             let request = lease.to_request(PutCondition::Overwrite, Some(reading));

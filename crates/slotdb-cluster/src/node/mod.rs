@@ -44,6 +44,7 @@ use crate::placement::Advisor;
 use crate::placement::directory::Directory;
 use crate::reads::Reads;
 use crate::replica::Replica;
+use crate::wire::PeerMessage;
 use crate::wire::requests::Members;
 use crate::{Input, NodeConfig, OlderFormat, Output, ReadView};
 
@@ -343,9 +344,12 @@ impl Node {
             self.reads.handle_closed(connection_id);
             self.ingress.handle_closed(connection_id);
         }
+        let advance_request = self.reads.poll_advance_request(instant, effects);
+        if matches!(advance_request, Some(PeerMessage::AdvanceLog { min_time }) if min_time <= replica.log_time) {
+            self.ingress.request_entry(instant, &view);
+        }
         self.ingress.run_due_work(instant, &view, replica, effects);
         let barrier_request = self.reads.poll_barrier_request(instant, replica, effects);
-        let advance_request = self.reads.poll_advance_request(instant, effects);
         let requests = [barrier_request, advance_request].into_iter().flatten();
         let messages = std::iter::from_fn(|| self.ingress.poll_forward(instant)).chain(requests);
         match &mut self.role {

@@ -27,6 +27,7 @@ pub(crate) struct OwnAccess {
     peer_usable_at: Instant,
     is_store_lost: bool,
     are_tables_lost: bool,
+    is_history_lost: bool,
     /// Another node may serve this one's clients, and this one cannot.
     pub is_impaired: bool,
 }
@@ -72,6 +73,11 @@ impl Node {
         self.own_access.are_tables_lost
     }
 
+    /// While this is set, the driver refuses the reads of history that wait for the store.
+    pub fn is_history_lost(&self) -> bool {
+        self.own_access.is_history_lost
+    }
+
     /// Whether the node has neither the store nor a leader or follower, and so cannot know if its database is sealed.
     pub fn is_isolated(&self) -> bool {
         self.is_store_lost() && !self.has_live_link()
@@ -110,6 +116,7 @@ impl Node {
         }
         let access = &mut self.own_access;
         (access.is_store_lost, access.are_tables_lost, access.is_impaired) = (is_lost, are_tables_lost, is_impaired);
+        access.is_history_lost = is_too_long(routes.history_silence);
         // A new candidate has no members yet.
         let is_new = matches!(&self.role, Role::Leader(leader) if now - leader.get_start_time() < self.timeouts.get_store_timeout());
         // Listings that may fail everywhere are no reason for a takeover unless writes wait for one.
@@ -124,6 +131,11 @@ impl Node {
         // An outage of all requests explains the silence of a class, and any answer shows its end.
         let is_explained =
             access.outage_at.is_some_and(|outage_at| now - outage_at < self.timeouts.get_silence_limit());
+        // A node that is cut off would serve the others only through the inbox, so only waiting writes justify its takeover.
+        let is_lease_blocked = !blocked_duration.is_zero() && !is_explained && (are_tables_lost || needs_listing);
+        if is_lease_blocked && matches!(self.role, Role::Leader(_)) {
+            access.blocked_until = now + MIN_TENURE;
+        }
         if (is_blocked || has_untried_peer)
             && !is_explained
             && let Role::Leader(leader) = &self.role
@@ -145,6 +157,7 @@ impl Node {
         match &mut self.role {
             Role::Follower(follower) => {
                 follower.is_unfit = access.is_unfit();
+                follower.record_impairment(access.is_impaired);
                 follower.forwarded_cost = self.ingress.credits.get_base_class_cost();
                 // A drained successor must not hand the leadership back to the node that was blocked.
                 let is_last_choice = follower.is_unfit || self.is_drained || now < access.blocked_until;
@@ -152,6 +165,7 @@ impl Node {
                 (follower.store_trusted_at, follower.blocked_until) = (access.trusted_at, access.blocked_until);
             }
             Role::Leader(leader) => {
+                leader.is_lease_blocked = is_lease_blocked;
                 (leader.routes, leader.is_blocked, leader.blocked_duration) = (routes, is_blocked, blocked_duration)
             }
             Role::Stopped => {}

@@ -346,6 +346,7 @@ pub fn encode_lease(renewed_at: Instant, has_followers: bool) -> Bytes {
         has_followers,
         resume_slot: SlotNumber(0),
         is_idle: false,
+        is_blocked: false,
     }
     .encode(None)
 }

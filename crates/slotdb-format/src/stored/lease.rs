@@ -1,7 +1,8 @@
 //! The lease object. It says who tries to lead and where; it decides nothing.
 //!
 //! From format 2 on, a [`ClockReading`] follows the lease in the same envelope, and from format 3 on `is_idle`
-//! follows that.
+//! follows that. `is_blocked` is stored as `is_idle` without `has_followers`, which no other lease has. So an earlier
+//! release takes that holder for one without followers.
 
 use std::time::Duration;
 
@@ -32,6 +33,9 @@ pub struct Lease {
     /// The next renewal may take `IDLE_RENEWAL_INTERVAL`.
     #[serde(skip)]
     pub is_idle: bool,
+    /// Reads that the holder's writes need fail on each of its routes. A decoded lease then has neither other flag.
+    #[serde(skip)]
+    pub is_blocked: bool,
 }
 
 /// What the log, one node's wall clock and the store's clock read at the same moment.
@@ -73,8 +77,9 @@ pub(crate) fn decode_body(bytes: &[u8]) -> Result<(Lease, Option<ClockReading>),
     match get_format_version(bytes)? {
         1 => Ok((decode_object(ObjectKind::Lease, bytes)?, None)),
         2 => decode_object(ObjectKind::Lease, bytes),
-        _ => decode_object(ObjectKind::Lease, bytes)
-            .map(|(lease, reading, is_idle)| (Lease { is_idle, ..lease }, reading)),
+        _ => decode_object(ObjectKind::Lease, bytes).map(|(lease, reading, flag): (Lease, _, bool)| {
+            (Lease { is_idle: flag && lease.has_followers, is_blocked: flag && !lease.has_followers, ..lease }, reading)
+        }),
     }
 }
 
@@ -96,6 +101,7 @@ impl Lease {
             has_followers: false,
             resume_slot,
             is_idle: false,
+            is_blocked: false,
         }
     }
 
@@ -108,6 +114,7 @@ impl Lease {
     }
 
     pub fn encode(&self, reading: Option<ClockReading>) -> Bytes {
-        encode_object(ObjectKind::Lease, &(self, reading, self.is_idle))
+        let lease = Self { has_followers: self.has_followers && !self.is_blocked, ..self.clone() };
+        encode_object(ObjectKind::Lease, &(lease, reading, self.is_blocked || (self.is_idle && self.has_followers)))
     }
 }

@@ -105,6 +105,25 @@ fn failover_while_the_direct_path_is_open_commits_ordinary_writes_if_any_node_ca
     }
 }
 
+/// The leader receives nothing, so its successor, which cannot list, has no link to it.
+#[test]
+fn deposed_leader_leads_again_if_only_it_can_list_while_the_direct_path_is_open() {
+    for seed in 0..5 {
+        let (mut simulation, leader_index, follower_index) = start_cluster(seed).unwrap();
+        let orders: Vec<_> = (0..3).map(|key| create_order(key, 0, Route::Direct)).collect();
+        simulation.run_scripts([follower_index], |_| orders.clone()).unwrap();
+        assert!(simulation.get_statistics().direct_insert_count > 0, "seed {seed}");
+        for index in (0..3).filter(|index| *index != leader_index) {
+            for fault in [NodeFault::FailRequests("LIST"), NodeFault::BlockPathTo(leader_index)] {
+                simulation.inject_fault(Fault::Node(Target::Node(index), fault));
+            }
+        }
+        simulation.run_for(SECOND).unwrap();
+        let result = simulation.measure_write(follower_index);
+        assert!(result.as_ref().is_ok_and(|duration| *duration < 10 * SECOND), "seed {seed}: {result:?}");
+    }
+}
+
 /// The first successor dies too, before it has searched the inbox.
 #[test]
 fn failover_without_listings_holds_ordinary_writes_while_a_stored_insert_is_not_logged() {

@@ -150,15 +150,49 @@ fn follower_that_no_request_reaches_deposes_nobody_while_all_listings_fail() {
     check_seeds(0..4, count_epochs, |epoch_count| *epoch_count == 1);
 }
 
-/// The leader's log advances, and only its followers learn that its reads fail.
+/// Blocks both directions between `index` and each of `other_indexes`.
+fn list_blocked_paths(index: usize, other_indexes: impl Iterator<Item = usize>) -> Vec<Fault> {
+    let block_path = |source, destination| Fault::Node(Target::Node(source), NodeFault::BlockPathTo(destination));
+    let other_indexes = other_indexes.filter(|other_index| *other_index != index);
+    other_indexes.flat_map(|other_index| [block_path(index, other_index), block_path(other_index, index)]).collect()
+}
+
+/// The leader's log advances, so only its lease shows that its reads fail.
 #[test]
-#[should_panic(expected = "the node that can read the tables does not lead")]
-fn known_issue_only_node_that_can_read_the_tables_does_not_lead_without_a_link_to_the_leader() {
-    let (is_leading, _) = run_table_fault(0, |healthy_index, leader_index| {
-        let block_path = |source, destination| Fault::Node(Target::Node(source), NodeFault::BlockPathTo(destination));
-        vec![block_path(healthy_index, leader_index), block_path(leader_index, healthy_index)]
-    });
-    assert!(is_leading, "the node that can read the tables does not lead");
+fn only_node_that_can_read_the_tables_leads_without_a_link_to_the_leader() {
+    let list_link_faults = |healthy_index, leader_index| list_blocked_paths(healthy_index, [leader_index].into_iter());
+    check_seeds(0..4, |seed| run_table_fault(seed, list_link_faults), |result| *result == (true, [2, 2]));
+}
+
+/// The other follower replaces a leader without followers once, and is then blocked itself.
+#[test]
+fn only_node_that_can_read_the_tables_commits_the_write_without_any_link() {
+    let run_seed = |seed: u64| {
+        let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
+        let healthy_index = (leader_index + 1 + seed as usize % 2) % 3;
+        for index in (0..3).filter(|index| *index != healthy_index) {
+            simulation.inject_fault(Fault::Node(Target::Node(index), NodeFault::FailRequests("GET tables")));
+        }
+        list_blocked_paths(healthy_index, 0..3).into_iter().for_each(|fault| simulation.inject_fault(fault));
+        simulation.run_scripts([healthy_index], |_| vec![create_deletion()]).is_ok()
+    };
+    check_seeds(0..4, run_seed, |is_committed| *is_committed);
+}
+
+#[test]
+fn table_fault_of_every_node_beside_a_partition_causes_few_takeovers() {
+    let count_epochs = |seed: u64| {
+        let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("GET tables")));
+        let cut_off_index = (leader_index + 1 + seed as usize % 2) % 3;
+        list_blocked_paths(cut_off_index, 0..3).into_iter().for_each(|fault| simulation.inject_fault(fault));
+        for _ in 0..6 {
+            simulation.add_client(ClientSettings::new_pinned(leader_index), Workload::new_single(create_deletion()));
+            simulation.run_for(10 * SECOND).unwrap();
+        }
+        simulation.get_statistics().epoch_count
+    };
+    check_seeds(0..4, count_epochs, |epoch_count| *epoch_count <= 7);
 }
 
 #[test]

@@ -403,8 +403,7 @@ fn period_without_a_reading_survives_a_failover_over_the_links_of_each_release()
 }
 
 #[test]
-#[should_panic(expected = "the cut-off node refuses a recent time")]
-fn known_issue_node_without_its_peers_reads_as_of_a_recent_time_in_an_idle_database() {
+fn node_without_its_peers_reads_as_of_a_recent_time_in_an_idle_database() {
     let mut simulation = Simulation::new(Scenario::new_healthy(0, 3));
     simulation.run_scripts(0..3, |_| create_schema()).unwrap();
     let index = simulation.list_nodes(NodeRole::Follower)[1];
