@@ -10,10 +10,9 @@ const PURGE_POSITION: u8 = 4;
 /// The indexes of the values that positions 1 and 2 write.
 const DELETED: usize = 0;
 const CURRENT: usize = 1;
-/// The other repairers are leaders of the primary, of which one may be deposed.
+/// The other repairers are leaders of the primary, of which one may be deposed. Each makes one attempt, since a
+/// repeated one acts as another repairer.
 const PROMOTER_INDEX: usize = 2;
-/// Of one repairer, which then fails without an answer.
-const MAX_ATTEMPTS: usize = 2;
 
 /// Each removes one rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,7 +45,6 @@ pub struct RepairReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Object {
     Original,
-    /// Each attempt of each repairer has its own.
     Placeholder(usize),
     /// For each value whether it is intact and no marker. `None` if the checkpoint had passed it.
     Replacement([Option<bool>; 2]),
@@ -97,7 +95,6 @@ struct State {
     is_listed_by_purge: Option<bool>,
     is_purge_finished: bool,
     repairers: [Stage; 3],
-    attempt_counts: [usize; 3],
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -170,29 +167,26 @@ impl State {
                 let read_value = |index| (index >= first_index).then(|| !self.is_primary_purged || is_kept(index));
                 Stage::PutPlaceholder(Object::Replacement([DELETED, CURRENT].map(read_value)))
             }
-            Stage::PutPlaceholder(_) if self.attempt_counts[repairer_index] == MAX_ATTEMPTS => Stage::Done,
             Stage::PutPlaceholder(replacement) => {
-                self.attempt_counts[repairer_index] += 1;
-                let id = repairer_index * MAX_ATTEMPTS + self.attempt_counts[repairer_index];
-                let id = if self.has_bug(RepairBug::SharePlaceholder) { 0 } else { id };
+                let id = if self.has_bug(RepairBug::SharePlaceholder) { 0 } else { repairer_index };
                 self.object.get_or_insert(Object::Placeholder(id));
                 Stage::ReadVersion(replacement)
             }
             Stage::ReadVersion(replacement) => {
-                self.object.map_or(Stage::FindUnreadable, |version| Stage::CheckCheckpoint { replacement, version })
+                self.object.map_or(Stage::Done, |version| Stage::CheckCheckpoint { replacement, version })
             }
             Stage::CheckCheckpoint { replacement, version } => {
                 let Object::Replacement(values) = replacement else { unreachable!("a repair writes a replacement") };
                 let is_passed = values.iter().take(first_index).any(Option::is_some);
                 match is_passed && !self.has_bug(RepairBug::SkipCheckAfterPlaceholder) {
-                    true => Stage::FindUnreadable,
+                    true => Stage::Done,
                     false => Stage::PutReplacement { replacement, version },
                 }
             }
             Stage::PutReplacement { version, .. }
                 if self.object != Some(version) && !self.has_bug(RepairBug::ReplaceUnconditionally) =>
             {
-                Stage::FindUnreadable
+                Stage::Done
             }
             Stage::PutReplacement { replacement, .. } => {
                 self.object = Some(replacement);
