@@ -16,7 +16,7 @@ use slotdb_format::store::PutCondition;
 use slotdb_history::{UncopiedBatches, retry_if_collected};
 
 use super::copy::{CopyKind, CopySummary, DatabaseCopy, ScanSummary};
-use super::destination::BACKUP_MARKER_PATH;
+use super::destination::{BACKUP_MARKER_PATH, read_lost_segment};
 use super::retry::retry_with_older_checkpoints;
 use super::scan::create_scanner;
 use slotdb_store::start_threads;
@@ -45,7 +45,7 @@ pub async fn back_up_database(
     // The tables of a failed attempt stay, so a purge that ends during the run does not count as finished.
     let purge = newest.history.purge;
     // Another attempt starts from another checkpoint and copies only the tables that have changed.
-    let (record, scan) = retry_with_older_checkpoints(source, |newest, choice| async move {
+    let (record, mut scan) = retry_with_older_checkpoints(source, |newest, choice| async move {
         let mut record = choice.read_checkpoint(source, &newest, history_start).await?;
         copy.retain_archive_objects(|_| false).await?;
         let mut archive = Archive::default();
@@ -57,6 +57,10 @@ pub async fn back_up_database(
         Ok((record, ScanSummary::from_scanner(&scanner)))
     })
     .await?;
+    scan.lost_segment = scan.lost_segment.or(read_lost_segment(source).await?);
+    if let Some(name) = scan.lost_segment {
+        destination.put_object(BACKUP_MARKER_PATH, name.to_string().into(), PutCondition::Overwrite).await?;
+    }
     Ok(scan.complete_summary(copy.finish(record).await?))
 }
 

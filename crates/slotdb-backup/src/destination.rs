@@ -6,13 +6,14 @@ use slotdb_checkpoint::{CheckpointBucket, INCOMPLETE_COPY, StorageError, read_fl
 use slotdb_format::codec::{ObjectKind, decode_object};
 use slotdb_format::ids::{DatabaseId, NodeId, SlotNumber};
 use slotdb_format::log::LogCursor;
+use slotdb_format::segment::SegmentName;
 use slotdb_format::store::{ObjectName, PutCondition, StoredObject};
 use slotdb_format::stored::lease::Lease;
 
 use slotdb_store::parse_bucket_url;
 use slotdb_store::{BucketOptions, ObjectClient};
 
-/// The object is empty.
+/// The object is empty, or has the path of the first segment whose values the backup has given up by itself.
 pub(super) const BACKUP_MARKER_PATH: &str = "backup";
 pub const DATABASE_PATH: &str = "database";
 /// A copy of the object `database` of the source that a cut-over has sealed. A seal is final, so it stays true.
@@ -48,6 +49,12 @@ pub fn validate_destination(source: &BucketOptions, destination: &BucketOptions)
 /// Whether the prefix has the marker of a backup, which may be unfinished.
 pub async fn is_backup(client: &ObjectClient) -> Result<bool, StorageError> {
     Ok(client.get_object(BACKUP_MARKER_PATH).await?.is_some())
+}
+
+/// The segment that a backup has given up, and whose values its source may have got back. `None` for a database.
+pub(super) async fn read_lost_segment(client: &ObjectClient) -> Result<Option<SegmentName>, StorageError> {
+    let marker = client.get_object(BACKUP_MARKER_PATH).await?;
+    Ok(marker.and_then(|object| SegmentName::parse_path(str::from_utf8(&object.bytes).ok()?)))
 }
 
 /// Whether the prefix has a first slot or a floor. That slot is collected only after a floor exists.

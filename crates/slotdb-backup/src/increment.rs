@@ -23,7 +23,7 @@ use slotdb_lsm::table::{TableInfo, TableName};
 
 use super::backup::copy_log;
 use super::copy::{CopySummary, DatabaseCopy, ScanSummary};
-use super::destination::{is_backup, read_copy_id, require_finished_copy};
+use super::destination::{is_backup, read_copy_id, read_lost_segment, require_finished_copy};
 use super::inbox::{InboxObject, list_inbox, may_omit_commits, read_inbox, read_objects, select_unfolded_inserts};
 use super::inventory::{Inventory, select_garbage};
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
@@ -49,6 +49,12 @@ pub async fn extend_backup(
     let copy_id = read_copy_id(destination).await?;
     if is_backup(source).await? && read_copy_id(source).await? == copy_id {
         return Err(StorageError::InvalidArgument("the source and the destination are the same backup".to_owned()));
+    }
+    let lost_segments = futures::try_join!(read_lost_segment(destination), read_lost_segment(source))?;
+    if let Some(name) = lost_segments.0.or(lost_segments.1) {
+        return Err(StorageError::InvalidArgument(format!(
+            "the backup has given up the values of object {name}, which the database may have by now; start a new backup in an empty prefix"
+        )));
     }
     let (newest, mut is_publishing) = (read_newest(destination).await?, false);
     let floor_condition = newest.floor_condition.clone();
@@ -125,6 +131,13 @@ async fn write_increment(
         Ok((CheckpointRecord { history, ..record }, replaced_names, ScanSummary::from_scanner(&scanner)))
     })
     .await?;
+    // Its markers would be final, although the writer may return.
+    if let Some(name) = scan.lost_segment {
+        return Err(StorageError::InvalidArgument(format!(
+            "object {name} is missing or damaged in the source, so the backup is unchanged; resume or start a node of the \
+             source and run the command again, or start a new backup without those values in an empty prefix"
+        )));
+    }
     let reservations = copy.reserve_inbox(inbox).await?;
     if record.cursor.head == previous.cursor.head {
         obsolete_paths.push(get_checkpoint_path(previous.number));

@@ -16,6 +16,7 @@ use slotdb_mirror::{draw_start_position, restart_history};
 use tokio::sync::OnceCell;
 
 use super::copy::{CopySummary, DatabaseCopy, ScanSummary};
+use super::destination::read_lost_segment;
 use super::fallback::{find_readable_checkpoint, open_source};
 use super::inbox::read_inbox;
 use super::legacy_inserts::check_legacy_inserts;
@@ -44,7 +45,8 @@ pub async fn restore_database(
     }
     let attempt = |newest, choice| write_state(source, destination, newest, choice, point, progress, start_copy());
     // Another attempt starts from another checkpoint before `point`, if one is retained.
-    let (record, scan) = checkpoint.run_attempts(source, point, attempt).await?;
+    let (record, mut scan) = checkpoint.run_attempts(source, point, attempt).await?;
+    scan.lost_segment = scan.lost_segment.or(read_lost_segment(source).await?);
     let copy = copy.into_inner().expect("a successful attempt has started the copy");
     finish_restore(&copy, record, scan).await
 }

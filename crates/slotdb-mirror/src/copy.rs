@@ -18,7 +18,7 @@ use futures::future::OptionFuture;
 use futures::task::SpawnExt;
 use futures::{SinkExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use slotdb_checkpoint::{SEGMENT_LOSS_TIMEOUT, SegmentFetcher, StorageError, ValueLoss, read_floor};
+use slotdb_checkpoint::{SegmentFetcher, StorageError, ValueLoss, read_floor};
 use slotdb_format::ids::{DatabaseId, NodeId, Position};
 use slotdb_format::log::{EpochMode, LogCursor, LogHead, SealedBatch};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
@@ -91,20 +91,14 @@ struct Copier<B, F> {
     task: CopyTask<B>,
     progress: Mutex<MirrorProgress>,
     on_progress: F,
-    is_primary_sealed: bool,
     /// The mirror has recorded a lost value by itself.
     has_mirror_loss: AtomicBool,
 }
 
 /// Runs until it is dropped. `on_progress` must not block.
 pub async fn run_copy<B: MirrorBucket>(task: CopyTask<B>, on_progress: impl Fn(MirrorProgress)) {
-    run_copier(task, false, on_progress).await
-}
-
-async fn run_copier<B: MirrorBucket>(task: CopyTask<B>, is_primary_sealed: bool, on_progress: impl Fn(MirrorProgress)) {
     let progress = MirrorProgress { mirror_id: task.mirror_id, cursor: task.cursor, ..MirrorProgress::default() };
-    let copier =
-        Copier { task, progress: Mutex::new(progress), on_progress, is_primary_sealed, has_mirror_loss: false.into() };
+    let copier = Copier { task, progress: Mutex::new(progress), on_progress, has_mirror_loss: false.into() };
     futures::join!(copier.run_epochs(), copier.follow_checkpoints(), copier.follow_repair_requests());
 }
 
@@ -256,7 +250,7 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
         let (CopyTask { primary, queue, .. }, mut collected_position) = (&self.task, Position(0));
         loop {
             let mut source = BatchSource::new(primary.clone(), queue.clone(), start);
-            (source.min_queued_position, source.has_running_nodes) = (collected_position, !self.is_primary_sealed);
+            (source.min_queued_position, source.marks_lost_values) = (collected_position, false);
             let mut slots =
                 pin!(self.read_steps(source).map(|step| self.prepare_slot(step)).buffered(MAX_PREPARED_SLOTS));
             let failure = loop {
@@ -354,6 +348,7 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
 }
 
 /// Copies the log of the sealed `primary` up to its `last_position`. Fails once the mirror has not advanced for `timeout`.
+/// It gives up no segment, since a marker in the mirror is final and the writer may return.
 pub async fn finish_copy<B: MirrorBucket>(
     (primary, mirror): (B, B),
     mirror_id: DatabaseId,
@@ -380,8 +375,6 @@ pub async fn finish_copy<B: MirrorBucket>(
         while known_position != Some(last_position) {
             clock.start_timer(MIRROR_SLOT_INTERVAL).await;
             let MirrorProgress { cursor, error, .. } = latest.lock().clone();
-            // A copy that has reported no error may be waiting for a lost segment.
-            let timeout = if error.is_none() && cursor.is_some() { timeout + SEGMENT_LOSS_TIMEOUT } else { timeout };
             if std::mem::replace(&mut known_position, cursor.map(|cursor| cursor.head.position)) != known_position {
                 advanced_at = clock.read_clock();
             } else if clock.read_clock() - advanced_at >= timeout {
@@ -394,6 +387,6 @@ pub async fn finish_copy<B: MirrorBucket>(
     tokio::select! {
         biased;
         result = wait_for_end => result,
-        () = run_copier(task, true, |progress| *latest.lock() = progress) => unreachable!("the copy runs until it is dropped"),
+        () = run_copy(task, |progress| *latest.lock() = progress) => unreachable!("the copy runs until it is dropped"),
     }
 }

@@ -150,9 +150,10 @@ impl<B: HistoryBucket> MirrorTail<'_, B> {
         object: Bytes,
         first_position: Position,
     ) -> Result<(), StorageError> {
-        // The prefix may hold another mirror by now.
+        // The prefix may hold another mirror by now, or be empty.
         let is_unpurged = || async {
-            Ok(read_mirror_checkpoint(self.mirror, self.mirror_id).await?.record.cursor.head.position < first_position)
+            let cursor = read_mirror_checkpoint(self.mirror, self.mirror_id).await?.record.cursor;
+            Ok(cursor.epoch.is_some() && cursor.head.position < first_position)
         };
         if !(is_unpurged().await?
             && overwrite_segment(self.mirror, (segment, object), self.mirror.read_clock(), is_unpurged()).await?)

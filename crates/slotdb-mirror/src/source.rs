@@ -147,13 +147,13 @@ pub(crate) struct BatchSource<B> {
     scanner: Option<HistoryScanner<B>>,
     /// The batches up to here come from the history, which gives them with their values even if a segment is collected.
     pub min_queued_position: Position,
-    /// The nodes of `bucket` are running, and only their checkpoints decide that a value is lost.
-    pub has_running_nodes: bool,
+    /// The scan gives up a segment that stays missing or damaged. Otherwise only a checkpoint of `bucket` does.
+    pub marks_lost_values: bool,
 }
 
 impl<B: HistoryBucket> BatchSource<B> {
     pub fn new(bucket: B, queue: BatchQueue, start: LogHead) -> Self {
-        Self { bucket, queue, head: start, scanner: None, min_queued_position: Position(0), has_running_nodes: false }
+        Self { bucket, queue, head: start, scanner: None, min_queued_position: Position(0), marks_lost_values: true }
     }
 
     pub async fn wait_for_batch(&mut self) {
@@ -189,7 +189,7 @@ impl<B: HistoryBucket> BatchSource<B> {
             Some(scanner) => scanner,
             None => {
                 let scanner = HistoryScanner::open(self.bucket.clone(), self.head, UncopiedBatches::Ignore).await?;
-                if self.has_running_nodes { scanner } else { scanner.mark_lost_values() }
+                if self.marks_lost_values { scanner.mark_lost_values() } else { scanner }
             }
         };
         let committed = scanner.read_batch().await?;

@@ -152,8 +152,7 @@ async fn repair_mirror(mirror: Arc<MirrorClient>, segments: Arc<SegmentFetcher>)
         tokio::time::sleep(RENEWAL_INTERVAL).await;
     }
     if let Ok(opened) = mirror.open_for_writes(WitnessLocation::Mirror).await {
-        let (client, mirror_id) = (opened.client.clone(), Some(mirror.get_mirror_id()));
-        SegmentRepair::new(client, segments, mirror_id).run_rounds(|| false).await
+        SegmentRepair::new(opened.client.clone(), segments, mirror.get_mirror_id(), true).run_rounds(|| false).await
     }
 }
 

@@ -54,9 +54,14 @@ impl Segments {
         if self.threads.is_none() {
             let (context, segments) = (self.context.clone(), self.fetcher.clone());
             let repair = async move {
-                SegmentRepair::new(ObjectClient::from_bucket(&context.options.bucket), segments, None)
-                    .run_rounds(|| context.identity.seal.get().is_some())
-                    .await
+                SegmentRepair::new(
+                    ObjectClient::from_bucket(&context.options.bucket),
+                    segments,
+                    context.identity.database_id,
+                    false,
+                )
+                .run_rounds(|| context.identity.seal.get().is_some())
+                .await
             };
             self.context.spawn_task(&self.context.runtimes.background, repair);
         }

@@ -13,12 +13,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use slotdb_checkpoint::{
     CheckpointBucket, SEGMENT_LOSS_TIMEOUT, SegmentFetcher, StorageError, overwrite_segment, read_newest,
 };
+use slotdb_format::codec::{ObjectKind, decode_object};
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::log::EpochMode;
 use slotdb_format::segment::{SEGMENT_DIRECTORY, SegmentName};
 use slotdb_format::time::Timestamp;
 
+use crate::bucket::DATABASE_OBJECT;
 use crate::{ObjectClient, read_monotonic_clock};
 
 const ROUNDS_PER_LOSS_TIMEOUT: usize = 9;
@@ -30,15 +32,16 @@ pub struct SegmentRepair {
     client: ObjectClient,
     /// Has the segments that this node has written to the bucket of `client`.
     segments: Arc<SegmentFetcher>,
+    database_id: DatabaseId,
     /// Set if that is the bucket of a mirror. The repair then owns `segments`, and evicts them.
-    mirror_id: Option<DatabaseId>,
+    is_mirror: bool,
     /// The position of the last purge that a mirror is known to have started collecting.
     collected_position: AtomicU64,
 }
 
 impl SegmentRepair {
-    pub fn new(client: ObjectClient, segments: Arc<SegmentFetcher>, mirror_id: Option<DatabaseId>) -> Self {
-        Self { client, segments, mirror_id, collected_position: AtomicU64::new(0) }
+    pub fn new(client: ObjectClient, segments: Arc<SegmentFetcher>, database_id: DatabaseId, is_mirror: bool) -> Self {
+        Self { client, segments, database_id, is_mirror, collected_position: AtomicU64::new(0) }
     }
 
     /// Runs until it is dropped. It sends no request while it has no segment. Once `is_sealed` returns `true`, no flush
@@ -60,7 +63,7 @@ impl SegmentRepair {
             newest_times.push_back(newest.time.add_offset_ms(1));
             let expiry_time =
                 (newest_times.len() > ROUNDS_PER_LOSS_TIMEOUT).then(|| newest_times.pop_front()).flatten();
-            if self.mirror_id.is_some() {
+            if self.is_mirror {
                 self.segments.evict_segments(checkpoint_time.max(expiry_time.unwrap_or_default()));
             }
         }
@@ -96,12 +99,13 @@ impl SegmentRepair {
         };
         let is_intact = is_listed
             && (!compares_bytes || self.client.get_object(&path).await?.is_some_and(|stored| stored.bytes == object));
-        let is_unpurged = async {
-            Ok(name.get_expiry() >= self.read_checkpoint_time().await?
-                && self.segments.find_cached_range(name, 0..byte_count).is_some())
-        };
-        if !is_intact && overwrite_segment(&self.client, (name, object), read_monotonic_clock(), is_unpurged).await? {
-            tracing::warn!(segment = %name, mirror = self.mirror_id.is_some(), "wrote a missing or damaged segment again");
+        // The first check keeps even the placeholder out of a deleted prefix.
+        if !is_intact
+            && self.is_needed(name, byte_count).await?
+            && overwrite_segment(&self.client, (name, object), read_monotonic_clock(), self.is_needed(name, byte_count))
+                .await?
+        {
+            tracing::warn!(segment = %name, mirror = self.is_mirror, "wrote a missing or damaged segment again");
         }
         Ok(())
     }
@@ -112,16 +116,26 @@ impl SegmentRepair {
         let record = read_newest(&self.client).await?.record;
         let is_copy = record.cursor.get_role().mode == EpochMode::Copy;
         // The first checkpoint of a mirror may precede its setting.
-        let is_mirror = |id| is_copy && record.catalog.get_mirror().is_none_or(|setting| setting.mirror_id == id);
+        let is_own_mirror =
+            is_copy && record.catalog.get_mirror().is_none_or(|setting| setting.mirror_id == self.database_id);
         let purge = record.history.purge;
         let position = if purge.is_collecting() { purge.position } else { purge.finished_position };
-        if self.mirror_id.is_some() && self.collected_position.load(Relaxed) < position.0 {
+        if self.is_mirror && self.collected_position.load(Relaxed) < position.0 {
             self.segments.evict_segments(Timestamp(u64::MAX));
             self.collected_position.fetch_max(position.0, Relaxed);
         }
-        match self.mirror_id {
-            Some(id) if !is_mirror(id) => Err(StorageError::InvalidArgument(format!("the prefix is not mirror {id}"))),
-            _ => Ok(record.cursor.head.time),
+        match self.is_mirror && !is_own_mirror {
+            true => Err(StorageError::InvalidArgument(format!("the prefix is not mirror {}", self.database_id))),
+            false => Ok(record.cursor.head.time),
         }
+    }
+
+    /// Whether the prefix still holds the database, and that may still need the segment `name`.
+    async fn is_needed(&self, name: SegmentName, byte_count: u64) -> Result<bool, StorageError> {
+        let (stored_id, checkpoint_time) =
+            futures::try_join!(self.client.get_object(DATABASE_OBJECT), self.read_checkpoint_time())?;
+        Ok(stored_id.is_some_and(|object| decode_object(ObjectKind::Database, &object.bytes) == Ok(self.database_id))
+            && name.get_expiry() >= checkpoint_time
+            && self.segments.find_cached_range(name, 0..byte_count).is_some())
     }
 }

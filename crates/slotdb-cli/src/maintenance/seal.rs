@@ -71,7 +71,8 @@ pub async fn run_seal(args: SealArgs, source: &Source, printer: &mut Printer) ->
     copy_rest_to_mirror(&args.access, source, last_position, setting).await.map_err(|error| {
         Incomplete::new(
             &error,
-            "the database is sealed, but its mirror may lack writes; run the command again before a promotion",
+            "the database is sealed, but its mirror may lack writes; run the command again before a promotion. If a segment is \
+             missing, first resume the node that wrote it; if that is gone, `slotdb restore` copies all other writes",
         )
     })?;
     printer.print_item(&JsonSummary { last_position, successor: args.successor }, |summary| {

@@ -147,14 +147,19 @@ fn copy_that_gives_up_a_segment_is_incomplete_unless_it_needs_none_of_its_values
     let position = put_row(&node, &["orders", "1", "10"]).to_string();
     run_client(&node, &["delete", "orders", "1"]);
     drop(node);
-    store.list_paths("segments").iter().for_each(|path| store.delete_object(path));
-    let cases: [(&[&str], _); 4] = [
+    let paths = store.list_paths("segments");
+    let cases: [(&[&str], _); 3] = [
         (&["restore", "--to", "s3://test/earlier", "--position", &position], 4),
         (&["backup", "--to", "s3://test/backup"], 4),
-        (&["backup", "--to", "s3://test/extended", "--incremental"], 4),
         (&["restore", "--to", "s3://test/latest"], 0),
     ];
+    let segments = Vec::from_iter(paths.iter().map(|path| store.read_object(path)));
+    paths.iter().for_each(|path| store.delete_object(path));
+    let extend_backup = |url| store.run_command(LIVE, &["backup", "--to", url, "--incremental"]);
+    let mut increment = store.create_command(LIVE, &["backup", "--to", "s3://test/extended", "--incremental"]);
     std::thread::scope(|scope| {
+        scope
+            .spawn(|| Output::collect(&mut increment, b"").expect_exit_code(1).expect_error("the backup is unchanged"));
         for (arguments, exit_code) in cases {
             let mut command = store.create_command(LIVE, &[arguments, &["--json"]].concat());
             scope.spawn(move || {
@@ -163,6 +168,17 @@ fn copy_that_gives_up_a_segment_is_incomplete_unless_it_needs_none_of_its_values
             });
         }
     });
+
+    // The writer returns.
+    paths.iter().zip(segments).for_each(|(path, bytes)| store.write_object(path, bytes));
+    extend_backup("s3://test/extended").expect_exit_code(0);
+    extend_backup("s3://test/backup").expect_error("start a new backup");
+    store.run_command("s3://test/backup", &["backup", "--to", "s3://test/second"]).expect_exit_code(4);
+    for (name, exit_code) in [("extended", 0), ("backup", 4), ("second", 4)] {
+        let (source, url) = (format!("s3://test/{name}"), format!("s3://test/from-{name}"));
+        store.run_command(&source, &["restore", "--to", &url, "--position", &position]).expect_exit_code(exit_code);
+    }
+    assert_eq!(scan_values(&store.start_node("s3://test/from-extended", "100"), &["orders"]), json!([10]));
 }
 
 /// Returns the writer, which is still paused after the loss timeout, its successor, and the result of `write_rows`.

@@ -326,6 +326,31 @@ fn seal_completes_a_lagging_mirror() {
 }
 
 #[test]
+fn seal_copies_no_marker_to_the_mirror() {
+    let (regions, primary, _) = write_mirrored_segments("600000");
+    run_client(&primary, &["mirror", "set", "--mode", "async"]);
+    regions.cut_off_mirror();
+    put_row(&primary, &["seats", "4", "4"]);
+    drop(primary);
+    regions.west.emulator.clear_faults();
+    let segments = Vec::from_iter(
+        regions.east.list_paths("segments").into_iter().map(|path| (regions.east.read_object(&path), path)),
+    );
+    delete_segments(&regions.east, LIVE);
+    let run_seal = || {
+        let mut command = create_command(&regions.east, &regions.west, LIVE, &["seal", "--successor", MIRROR]);
+        Output::collect(&mut command, b"")
+    };
+    run_seal().expect_exit_code(4).expect_error("segments/");
+
+    // The writer returns.
+    segments.into_iter().for_each(|(bytes, path)| regions.east.write_object(&path, bytes));
+    run_seal().expect_exit_code(0);
+    regions.run_promote().expect_exit_code(0);
+    assert_eq!(scan_values(&regions.start_mirror_node(), &["seats"]), json!([1, 2, 3, 4]));
+}
+
+#[test]
 fn seal_waits_until_the_stored_inserts_are_logged() {
     let (regions, primary) = Regions::start();
     run_client(&primary, &["create-table", "orders", "--direct"]);

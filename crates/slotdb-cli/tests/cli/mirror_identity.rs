@@ -239,6 +239,23 @@ fn paused_node_of_a_deleted_database_writes_nothing_to_the_next_one() {
 }
 
 #[test]
+fn sealed_node_stores_no_segment_in_its_deleted_prefix() {
+    let store = Store::start();
+    let node = start_primary(&store, &["--segments", "only"]);
+    put_rows(&node, 1);
+    store.run_command(LIVE, &["seal", "--no-successor"]).expect_exit_code(0);
+    let paths = list_paths(&store, LIVE, "segments");
+    delete_objects(&store, LIVE, |path| paths.contains(path));
+    wait_until("the node has stored its segment again", || {
+        list_paths(&store, LIVE, "segments").iter().any(|path| store.read_object(path).starts_with(b"SLDB"))
+    });
+    delete_objects(&store, LIVE, |_| true);
+    // A node lists its segments three times within the timeout.
+    std::thread::sleep(slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT / 2);
+    assert_eq!(list_paths(&store, LIVE, "segments"), Vec::<String>::new());
+}
+
+#[test]
 fn throttled_node_of_a_deleted_database_writes_nothing_to_the_next_one() {
     std::thread::scope(|scope| {
         for operation in [None, Some(slotdb_emulator::Operation::Put)] {
