@@ -6,8 +6,10 @@ Found by a tester, a model.
 
 **Cause.** [The guard](paused-node-writes-to-next-database.md) counted a throttled request as an answer. By the same mistake, one successful GET ended an outage of all writes.
 
-**Fix.** Only a result from the object counts as an answer, and 6 s of failed writes need the check by themselves.
+**Fix.** An outage starts when an attempt is sent, and only a success ends it. Writes have one of their own.
+
+**Wrong guess.** The first fix added 503 to the failures that the guard counts. A tester, a model, then showed the same loss with timeouts, which drop an attempt without a result, and with 409.
 
 **Tests.** `throttled_node_of_a_deleted_database_writes_nothing_to_the_next_one`, and the model `prefix_reuse.rs`.
 
-**Cost.** Once every write has failed for 6 s, a GET precedes each further attempt until one succeeds.
+**Cost.** Once every write has failed for 6 s, a GET precedes each further attempt until one succeeds. A follower whose last write was rejected, as in a lost election, sends one before its next write, which adds a round trip to its takeover. That was not timed.

@@ -33,28 +33,12 @@ pub(crate) struct PrefixGuard {
 #[derive(Default)]
 struct Interruptions {
     observed_at: Instant,
-    requests: Outage,
-    /// A leader whose reads alone succeed leaves no trace in the prefix either, and may read nothing that shows its reuse.
-    writes: Outage,
+    /// When the first attempt since the last successful one started. An attempt may end without any result.
+    first_unanswered_at: Option<Instant>,
+    /// The same among writes. A leader whose reads alone succeed may read nothing that shows the reuse of its prefix.
+    first_unanswered_write_at: Option<Instant>,
     /// The end of the last interruption, unless a later GET has found the id.
     unchecked_since: Option<Instant>,
-}
-
-#[derive(Default)]
-struct Outage {
-    answered_at: Instant,
-    /// When the first of the requests that have failed since `answered_at` was sent, if that was later.
-    failing_since: Option<Instant>,
-}
-
-impl Outage {
-    /// Returns whether the failures have lasted for [`MIN_OUTAGE`].
-    fn record_result(&mut self, sent_at: Instant, now: Instant, is_answered: bool) -> bool {
-        if is_answered {
-            (self.answered_at, self.failing_since) = (now, None);
-        }
-        !is_answered && now - *self.failing_since.get_or_insert(sent_at.max(self.answered_at)) >= MIN_OUTAGE
-    }
 }
 
 impl Interruptions {
@@ -64,10 +48,14 @@ impl Interruptions {
         }
     }
 
-    fn record_result(&mut self, sent_at: Instant, now: Instant, is_write: bool, is_answered: bool) {
-        let have_writes_failed = is_write && self.writes.record_result(sent_at, now, is_answered);
-        if self.requests.record_result(sent_at, now, is_answered) || have_writes_failed {
-            self.unchecked_since = self.unchecked_since.or(Some(now));
+    /// `is_answered` is unset at the start of an attempt, and set at its success.
+    fn record_attempt(&mut self, now: Instant, is_write: bool, is_answered: bool) {
+        let write_start = is_write.then_some(&mut self.first_unanswered_write_at);
+        for start in write_start.into_iter().chain([&mut self.first_unanswered_at]) {
+            if now - *start.get_or_insert(now) >= MIN_OUTAGE {
+                self.unchecked_since = self.unchecked_since.or(Some(now));
+            }
+            start.take_if(|_| is_answered);
         }
     }
 }
@@ -79,9 +67,13 @@ impl PrefixGuard {
         Self { database_id, history, checked: Notify::new(), replacement: CancellationToken::new() }
     }
 
-    /// For each attempt on the node's own bucket, on any route. A throttled request is not answered.
-    pub fn record_result(&self, sent_at: Instant, is_write: bool, is_answered: bool) {
-        self.history.lock().record_result(sent_at, read_monotonic_clock(), is_write, is_answered);
+    /// For each attempt on the node's own bucket, on any route, and before [`Self::require_database`].
+    pub fn record_start(&self, is_write: bool) {
+        self.history.lock().record_attempt(read_monotonic_clock(), is_write, false);
+    }
+
+    pub fn record_success(&self, is_write: bool) {
+        self.history.lock().record_attempt(read_monotonic_clock(), is_write, true);
     }
 
     /// Returns at once unless the node has been interrupted. `read_id` gives the id in the prefix. Each caller sends its
@@ -128,12 +120,14 @@ mod tests {
         let mut history = Interruptions::default();
         for count in 1..100 {
             history.observe_clock(get_instant(count));
-            history.record_result(Instant(0), get_instant(count), true, count % 12 == 0);
+            history.record_attempt(get_instant(count), true, count % 12 == 0);
         }
         assert_eq!(history.unchecked_since, None);
         history.observe_clock(get_instant(103));
         assert_eq!(history.unchecked_since.take(), Some(get_instant(103)));
-        history.record_result(get_instant(119), get_instant(120), false, false);
-        assert_eq!(history.unchecked_since, Some(get_instant(120)));
+        history.record_attempt(get_instant(120), false, false);
+        assert_eq!(history.unchecked_since, None);
+        history.record_attempt(get_instant(121), false, false);
+        assert_eq!(history.unchecked_since, Some(get_instant(121)));
     }
 }

@@ -258,22 +258,21 @@ fn sealed_node_stores_no_segment_in_its_deleted_prefix() {
 #[test]
 fn throttled_node_of_a_deleted_database_writes_nothing_to_the_next_one() {
     std::thread::scope(|scope| {
-        for operation in [None, Some(slotdb_emulator::Operation::Put)] {
-            scope.spawn(move || check_throttled_node(operation));
+        let create_fault = |kind| Fault::new(kind).with_client("old");
+        let put_faults = [FaultKind::SlowDown, FaultKind::Conflict, FaultKind::Hang]
+            .map(|kind| create_fault(kind).with_operation(slotdb_emulator::Operation::Put));
+        for fault in put_faults.into_iter().chain([FaultKind::SlowDown, FaultKind::Hang].map(create_fault)) {
+            scope.spawn(move || check_throttled_node(fault));
         }
     });
 }
 
-/// The store answers the old node's requests of `operation`, or all, with 503.
-fn check_throttled_node(operation: Option<slotdb_emulator::Operation>) {
+/// `fault` applies to the old node while its prefix is deleted and reused.
+fn check_throttled_node(fault: Fault) {
     let store = Store::start();
     let mut old_node = Server::start(store.create_command(LIVE, &NODE_ARGUMENTS).env("AWS_ACCESS_KEY_ID", "old"));
     run_client(&old_node, &["create-table", "old"]);
-    let fault = slotdb_emulator::Fault::new(slotdb_emulator::FaultKind::SlowDown).with_client("old");
-    store
-        .emulator
-        .add_fault(operation.into_iter().fold(fault, |fault, operation| fault.with_operation(operation)))
-        .unwrap();
+    store.emulator.add_fault(fault).unwrap();
     assert_ne!(old_node.run_client(&["put", "old", "1", "0", "--timeout-ms", "9000"]).exit_code, Some(0));
     delete_objects(&store, LIVE, |_| true);
     put_rows(&start_primary(&store, &[]), 1);

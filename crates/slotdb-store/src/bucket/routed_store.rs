@@ -97,12 +97,15 @@ impl RoutedStore {
             return self.send_attempt(route, request).await;
         };
         let is_write = matches!(request.operation, ProxyOperation::Put { .. } | ProxyOperation::Delete { .. });
+        guard.record_start(is_write);
         if is_write && let Err(cause) = guard.require_database(|| self.read_database_id()).await {
             return (Outcome::Failed, Err(create_error(cause)));
         }
-        let sent_at = read_monotonic_clock();
         let (outcome, result) = self.send_attempt(route, request).await;
-        guard.record_result(sent_at, is_write, matches!(outcome, Outcome::Answered | Outcome::Rejected));
+        // A store may reject a PUT without a look at the object.
+        if outcome == Outcome::Answered {
+            guard.record_success(is_write);
+        }
         (outcome, result)
     }
 
