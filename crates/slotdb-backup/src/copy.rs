@@ -61,6 +61,8 @@ pub struct CopySummary {
     pub unconfirmed_after: Option<Position>,
     /// Set if the copy has markers for values that the source has not recorded as lost: the first of their segments.
     pub lost_segment: Option<SegmentName>,
+    /// A restore to a point has a row whose value is lost, although the source may have recovered it since.
+    pub has_lost_rows: bool,
 }
 
 /// The parts of a [`CopySummary`] that the scan of the source's log finds.
@@ -345,6 +347,7 @@ impl<'a> DatabaseCopy<'a> {
             copied_bytes,
             unconfirmed_after: None,
             lost_segment: None,
+            has_lost_rows: false,
         })
     }
 

@@ -48,7 +48,8 @@ pub async fn restore_database(
     let (record, mut scan) = checkpoint.run_attempts(source, point, attempt).await?;
     scan.lost_segment = scan.lost_segment.or(read_lost_segment(source).await?);
     let copy = copy.into_inner().expect("a successful attempt has started the copy");
-    finish_restore(&copy, record, scan).await
+    let has_lost_rows = point.is_some() && !find_lost_rows(destination, &record).await?.is_empty();
+    Ok(CopySummary { has_lost_rows, ..finish_restore(&copy, record, scan).await? })
 }
 
 /// As [`restore_database`] without a point, for a source that `seal_source` seals. A seal cannot be undone, so it is

@@ -26,6 +26,8 @@ const UNCHANGED_SOURCE: &str = "the source was not changed";
 const SEALED_SOURCE: &str = "the source is sealed, so restore it into a new prefix without --seal-source";
 const LOST_SEGMENT_ADVICE: &str = "it has everything else, and `slotdb verify` names what it lacks; if a node of the source \
     is paused or cut off, resume it and copy again into a new prefix";
+const LOST_ROW_ADVICE: &str =
+    "it has everything else, and `slotdb verify` names them; a later position has those that a node has recovered";
 
 #[derive(clap::Args)]
 pub struct DestinationArgs {
@@ -184,6 +186,7 @@ pub fn create_progress_bar() -> anyhow::Result<ProgressBar> {
 }
 
 fn print_summary(bucket: &Bucket, printer: &mut Printer, summary: CopySummary) -> anyhow::Result<ExitCode> {
+    let has_lost_rows = summary.has_lost_rows;
     let summary = JsonSummary {
         database_id: summary.database_id.to_string(),
         first_position: summary.first_position,
@@ -202,9 +205,17 @@ fn print_summary(bucket: &Bucket, printer: &mut Printer, summary: CopySummary) -
         };
         format!("{} has {contents} ({copied_bytes} bytes copied)\n{note}database: {database_id}", bucket.get_url())
     })?;
-    let Some(path) = summary.lost_segment else { return Ok(ExitCode::SUCCESS) };
+    let (cause, advice) = match summary.lost_segment {
+        Some(path) => (
+            anyhow!("the copy lacks the values of object {path}, which is missing or damaged in the source"),
+            LOST_SEGMENT_ADVICE,
+        ),
+        None if has_lost_rows => {
+            (anyhow!("the copy has rows whose values were lost at that position"), LOST_ROW_ADVICE)
+        }
+        None => return Ok(ExitCode::SUCCESS),
+    };
     // The caller continues, since a seal may have to follow.
     printer.flush()?;
-    let cause = anyhow!("the copy lacks the values of object {path}, which is missing or damaged in the source");
-    Ok(report_error(&Incomplete::new(&cause, LOST_SEGMENT_ADVICE).into()))
+    Ok(report_error(&Incomplete::new(&cause, advice).into()))
 }

@@ -93,6 +93,10 @@ fn late_copy_of_a_lost_segment_repairs_the_history() {
             if arguments[0] == "watch" { (&line["changes"][0], &line["position"]) } else { (&line, &line["version"]) };
         assert_eq!((&row["value"], version), (&value, &position), "{arguments:?}");
     }
+    let restore = store.run_command(LIVE, &["restore", "--to", "s3://test/earlier", "--position", &first]);
+    restore.expect_exit_code(4).expect_error("values were lost at that position");
+    store.run_command(LIVE, &["restore", "--to", "s3://test/latest"]).expect_exit_code(0);
+    assert_eq!(scan_values(&store.start_node("s3://test/latest", "100"), &["orders"]), json!([value, 20, 30]));
 }
 
 /// Only the current rows are recovered, and the archive keeps the marker.
