@@ -112,6 +112,6 @@ The model takes a flush and its checkpoint as one step. So it omits a flush that
 
 - **The history of a row that is overwritten**, before or after its recovery: `known_issue_late_copy_of_a_lost_segment_repairs_the_history_of_an_overwritten_row`. Logging the old values of changed rows would put them after a purge that has erased them, and the late node cannot know which it has.
   For a row that changes after its recovery the archive has the value, but finding it takes a scan of the table's history for each marker, without an end if there was no recovery.
-- **A restore to a position before the recovery** copies tables as they are, so it keeps the marker, and reports it.
+- **A restore to a position before the recovery** copies tables as they are, so it keeps the marker, and exits with 4.
 - **A late copy in a sealed database.** Nothing can be logged after a seal, and a cut-over has usually copied the marker by then. The node would have to write to the successor, for which it has no address and no token.
 - **Reading a mirror's log or tables.** The primary reads only a synchronous mirror's copy of a segment. A `stale` read of the mirror's nodes returns any other value that it has.

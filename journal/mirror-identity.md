@@ -27,7 +27,23 @@ A resumed node overwrote the lease of a new database and wrote slots into its fu
 | Read `database` before every write | A GET on the commit path |
 | Read it every few seconds, and write only within that lease | A request for each idle node, and failed GETs would stop a leader whose PUTs work |
 | **Read it after a gap of 1 s in the node's clock, or 6 s of failed requests** | Covers every kind of object, and costs nothing without a fault. The first version had 1 s for both, which would have stopped an idle leader whose GETs alone fail. It misses a request that had started before the pause, and a pause that the clock does not show |
-| A first slot from the time for `serve` too | Would stop a late slot, though not a late lease or inbox object. Creation would have to publish a checkpoint, and `require_floor` and the marker of a copy rely on slot 0. Not built |
+| A first slot from the time for `serve` too | Would stop a late slot, though not a late lease or inbox object. Tried as a prototype; see below |
+
+### The late slot in a database that `serve` creates
+
+A prototype published an empty first checkpoint, with the slot of `get_first_slot`, just after the object `database`. With it `known_issue_late_slot_of_a_deleted_database...` passed, and so did 62 of 63 other tests of the command's maintenance, identity and servers.
+The last one failed because `mirror add` found cluster version 4, apparently since a database with a checkpoint does not count as new. No other suite was run. It was not kept:
+
+- It is unsafe as it stands. A second node can see `database` before that floor, start at slot 0 and acknowledge writes. The floor of a paused creator then discards them. That takes only two nodes that start together, which is far more common than the bug.
+- The reverse order needs a protocol by which any node finishes a creation. A floor without `database` now means a lost id or an unfinished copy, and nodes of 0.5.0 refuse it too. It would need its own model check.
+- By reading, a late checkpoint or inbox object would still enter the new database.
+
+| Option for readers, compared by reading | Result |
+|---|---|
+| Count a slot as foreign if its epoch has no valid claim here | That is also what a replaced claim looks like, which must stop the node. And a reader applies a proven epoch's slot before it has seen the claim |
+| Put the database id in each slot, and read another id as a fence | Right for slots, but every reader needs the id, nodes of 0.5.0 would still stop, and one wrong object `database` would make a whole log read as fences |
+
+The next step is the first option with a creation that any node can finish.
 
 ## Continuing an interrupted add
 

@@ -8,6 +8,7 @@ The writer then returned, so the source had the values, and the copies lacked th
 **Cause.** Both gave a segment up after 45 s, like a restore. But a restore can be repeated into a new prefix, and a mirror's log and a backup's archive only grow.
 
 **Fix.** Both fail, and change nothing, so a later run has the values. A first backup still gives a segment up, and names it in its object `backup`. No run extends that backup, and its copies and restores exit with 4.
+A restore to a position with a lost row also exits with 4, since the source may have recovered it later.
 A warning from `seal` was rejected, since the markers would still be final.
 
 **Tests.** `seal_copies_no_marker_to_the_mirror`. `copy_that_gives_up_a_segment_is_incomplete...` expected 4 of the increment. It now expects the failure, and the value after the next run.

@@ -14,4 +14,4 @@ Found by reading, by a model, during [the fix for mirrors](late-slot-enters-repl
 
 **Cost.** A GET before each write that starts within one round trip of such a fault, and a timer every 250 ms. A node whose object `database` is lost writes nothing after such a fault.
 
-**Open.** A PUT that had started before the pause: `known_issue_late_slot_of_a_deleted_database_stays_out_of_a_new_one_in_its_prefix`.
+**Open.** A PUT that had started before the pause, for which [a fix was tried](../mirror-identity.md#the-late-slot-in-a-database-that-serve-creates): `known_issue_late_slot_of_a_deleted_database_stays_out_of_a_new_one_in_its_prefix`.
