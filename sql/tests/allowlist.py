@@ -1,6 +1,7 @@
 """The signatures that slotdb-sql lists, edge values of their types, and the comparison with PostgreSQL."""
 
 import json
+import math
 import os
 import re
 import subprocess
@@ -152,14 +153,14 @@ def load_table(cluster, postgres, table, columns, rows):
     postgres.execute(f"ANALYZE {table}")
 
 
-def fetch_result(connection, query, binary):
+def fetch_result(connection, query, binary, parameters):
     """The types and the rows, or the error. Python's own types would hide differences between intervals."""
-    cursor = connection.cursor(binary=binary)
+    cursor = psycopg.RawCursor(connection)
     cursor.adapters.register_loader(
         "interval", psycopg.types.string.ByteaBinaryLoader if binary else psycopg.types.string.TextLoader
     )
     try:
-        cursor.execute(query, prepare=False)
+        cursor.execute(query, parameters, prepare=False, binary=binary)
         return [column.type_code for column in cursor.description], cursor.fetchall()
     except (psycopg.DataError, psycopg.ProgrammingError, psycopg.NotSupportedError) as error:
         return error
@@ -167,40 +168,46 @@ def fetch_result(connection, query, binary):
         return error
 
 
+def list_float_signs(rows):
+    return [math.copysign(1, value) for row in rows for value in row if isinstance(value, float)]
+
+
 class DifferenceError(AssertionError):
     pass
 
 
-def compare_query(connection, postgres, query, binary=False, may_skip_errors=False, may_fail=True):
+def compare_query(connection, postgres, query, binary=False, may_skip_errors=False, may_fail=True, parameters=None):
     """Returns the rows, which must be PostgreSQL's, or None if slotdb-sql reports an error.
 
     SQL does not define the order of evaluation, so in a whole statement only PostgreSQL may reach an invalid value.
     Unless `may_fail`, slotdb-sql's error must be a refusal wherever PostgreSQL has a result.
     """
     own_query = re.sub("«.*?»", "", query)
-    actual = fetch_result(connection, own_query, binary)
+    actual = fetch_result(connection, own_query, binary, parameters)
     has_failed = isinstance(actual, Exception)
     if has_failed and re.search("panic|Internal error", str(actual)):
         raise DifferenceError(f"{own_query}\nslotdb-sql: {actual}")
     if has_failed and (may_fail or isinstance(actual, psycopg.NotSupportedError)):
         return None
-    expected = fetch_result(postgres, re.sub("[«»]", "", query), binary)
+    expected = fetch_result(postgres, re.sub("[«»]", "", query), binary, parameters)
     if has_failed and isinstance(expected, Exception):
         return None
     evaluation_errors = psycopg.DataError | psycopg.NotSupportedError | psycopg.errors.CardinalityViolation
     if may_skip_errors and isinstance(expected, evaluation_errors):
         return None
-    if actual != expected:
-        raise DifferenceError(f"{own_query}\nslotdb-sql: {actual}\nPostgreSQL: {expected}")
+    # In a whole statement, either of the equal floats -0 and 0 can stand for both.
+    if actual != expected or (not may_skip_errors and list_float_signs(actual[1]) != list_float_signs(expected[1])):
+        raise DifferenceError(f"{own_query} {parameters or ''}\nslotdb-sql: {actual}\nPostgreSQL: {expected}")
     return actual[1]
 
 
-def count_equal_results(connection, postgres, queries, may_fail=True):
+def count_equal_results(connection, postgres, queries, may_fail=True, parameter_lists=None):
     """Counts the results that have rows. Fails with the shortest queries whose results differ."""
     count, differences = 0, []
-    for query in queries:
+    for query, parameters in zip(queries, parameter_lists or [None] * len(queries), strict=True):
         try:
-            count += bool(compare_query(connection, postgres, query, may_skip_errors=True, may_fail=may_fail))
+            options = {"may_skip_errors": True, "may_fail": may_fail, "parameters": parameters}
+            count += bool(compare_query(connection, postgres, query, **options))
         except DifferenceError as error:
             differences.append((len(query), str(error)))
     assert not differences, "\n".join(text for _, text in sorted(differences)[:4])

@@ -6,7 +6,7 @@ from decimal import Decimal
 
 import psycopg
 import pytest
-from allowlist import load_table
+from allowlist import compare_query, load_table
 from psycopg import errors
 
 TIMES = ["2027-01-31T23:30:00Z", "2026-12-31T00:00:00Z", "2024-02-29T12:00:00.5Z", None]
@@ -63,6 +63,16 @@ def load_sales(cluster, postgres):
         "(price * 0.000000000001)::numeric",
         "1.005::float8::numeric(10, 2)",
         "n IN (1, 2) AND n IN (5, 10)",
+        "day::date IN ('2027-01-31 12:00', day::timestamp)",
+        "day::date NOT IN ('2027-01-31 12:00', '2024-02-29 01:00', day::timestamp)",
+        "n + 9007199254740993 IN (n + 9007199254740992, price::float8)",
+        "NOT EXISTS (SELECT 1 FROM sales) IS NOT NULL",
+        "NOT EXISTS (SELECT 1 FROM sales) IS NULL AND n > 1",
+        "n <> 1 AND 6 / (n - 1) > 2",
+        "n = 1 OR 6 / (n - 1) > 2",
+        "(name ~ '^[0-9]+$' AND name::int > 1) IS NULL",
+        "NOT (name = '' OR n = 1 OR (n <> 2 AND 6 / (n - 2) > 2 OR 6 / (n - 1) > 2))",
+        "bool_and(n = 1 OR 6 / (n - 1) > 2) OVER (ORDER BY id)",
         "name ~ '.*'",
         "name !~ '.*'",
         "day::date + interval '36 hours'",
@@ -84,6 +94,35 @@ def test_an_expression_has_the_same_value(fetch_rows, postgres, expression):
     expected = postgres.execute(query).fetchall()
     assert fetch_rows(query) == expected
     assert fetch_rows(query, binary=True) == expected
+
+
+ZEROS = "(SELECT id, round(price::float8) AS x FROM sales WHERE abs(price) < 1) t"
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT x, -x, x = 0, x < 0, x IN (0, 1, 2, 3, 4) FROM {ZEROS} ORDER BY x, id",
+        f"SELECT count(*) OVER (PARTITION BY x), rank() OVER (ORDER BY x) FROM {ZEROS}",
+        f"SELECT count(*), count(DISTINCT x) FROM {ZEROS} GROUP BY x",
+        f"SELECT count(*) FROM {ZEROS} JOIN (SELECT 0::float8 AS x) u USING (x)",
+        f"SELECT count(*) FROM {ZEROS} WHERE x IN (SELECT -0::float8)",
+        "SELECT count(*) FROM (SELECT 0::float8 INTERSECT SELECT -0::float8) t",
+    ],
+)
+def test_a_negative_zero_keeps_its_sign_and_equals_zero(connection, postgres, query):
+    assert compare_query(connection, postgres, query)
+
+
+def test_a_float_is_sent_as_the_same_text(connection, postgres):
+    for text in ["-0", "20", "0.0001", "-0.00001234", "123456789012345", "1e15", "1.5e300"]:
+        query = f"SELECT '{text}'::float8".encode()
+        assert connection.pgconn.exec_(query).get_value(0, 0) == postgres.pgconn.exec_(query).get_value(0, 0)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True)
+def test_known_issue_a_group_key_keeps_the_sign_of_zero(connection, postgres):
+    assert compare_query(connection, postgres, "SELECT DISTINCT -0::float8")
 
 
 @pytest.mark.parametrize(

@@ -13,6 +13,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from psycopg import errors
+from wire_client import BIND, SYNC, WireClient, create_execute, create_parse, create_query
 
 from harness.servers import ENVIRONMENT, SLOTDB_SQL, TIMEOUT_SECONDS, run_server, wait_until
 
@@ -89,6 +90,20 @@ def test_a_statement_stops_and_blocks_no_other(cluster, create_table, name):
             wait_until_idle(process_id)
             # One second on each core.
             assert get_cpu_seconds(process_id) < stop_seconds + 2, method
+
+
+def test_a_suspended_portal_does_not_compute(cluster):
+    query = f"SELECT 1 UNION ALL {ENDLESS_QUERIES['loop join']}"
+    with run_limited_server(cluster) as (process_id, connect), connect() as connection:
+        with closing(WireClient((connection.info.host, connection.info.port))) as client:
+            client.exchange(create_query("BEGIN; SET statement_timeout = '5s'"))
+            assert [tag for tag, _ in client.exchange(create_parse(query), BIND, create_execute(1), SYNC)] == [*"12DsZ"]
+            wait_until_idle(process_id)
+            start_seconds = get_cpu_seconds(process_id)
+            client.exchange(create_query("SET statement_timeout = '2s'"))
+            (_, error), _ = client.exchange(create_execute(1), SYNC)
+            assert b"statement_timeout" in error and get_cpu_seconds(process_id) > start_seconds
+        wait_until_idle(process_id)
 
 
 def test_a_signal_stops_a_join_that_writes_a_file(cluster, tmp_path):
@@ -177,6 +192,36 @@ def test_a_filter_collects_no_wide_rows(capped_connection, cluster):
 def test_distinct_text_takes_little_memory_for_each_group(capped_connection):
     counts = "SELECT count(DISTINCT (i % 3)::text) AS n FROM generate_series(0, 99999) i GROUP BY i / 5"
     assert capped_connection.execute(f"SELECT n, count(*) FROM ({counts}) t GROUP BY 1").fetchall() == [(3, 20000)]
+
+
+def test_an_ordered_string_agg_takes_little_memory_for_each_group(capped_connection):
+    texts = (
+        "SELECT string_agg('seat number ' || i, ',' ORDER BY i DESC) FROM generate_series(2, 100001) i GROUP BY i / 2"
+    )
+    query = f"SELECT count(*), min(text) FROM ({texts}) t (text)"
+    assert capped_connection.execute(query).fetchall() == [(50000, "seat number 100001,seat number 100000")]
+
+
+@pytest.fixture(scope="module")
+def documents(cluster):
+    """8 MB of text, and 100 small columns."""
+    cluster.run_command("create-table", "documents")
+    rows = [{"id": key, "body": f"{key:08}" * 500} | {f"f{n}": key + n for n in range(100)} for key in range(2000)]
+    lines = "".join(json.dumps(row) + "\n" for row in rows)
+    cluster.run_command("import", "documents", "-", "--format=jsonl", "--key=id", input_text=lines)
+    return "documents"
+
+
+def test_distinct_on_keeps_one_copy_of_its_sort_key(capped_connection, documents):
+    columns = ", ".join(f"f{number}" for number in range(100))
+    query = f"SELECT DISTINCT ON (id / 2) {columns} FROM {documents} ORDER BY id / 2, body DESC"
+    assert capped_connection.execute(query).fetchall() == [tuple(range(key, key + 100)) for key in range(1, 2000, 2)]
+
+
+def test_many_aggregates_of_one_text_stay_near_the_limit(capped_connection, documents):
+    calls = ", ".join(f"string_agg(body, '{number}')" for number in range(200))
+    with pytest.raises(errors.OutOfMemory, match="--memory-limit-mib"):
+        capped_connection.execute(f"SELECT {calls} FROM {documents} GROUP BY id")
 
 
 @pytest.mark.parametrize("tables", ["{outputs} FROM {series}", "* FROM (SELECT {outputs}) t, {series}"])

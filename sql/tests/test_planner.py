@@ -55,6 +55,8 @@ QUERIES = {
     "guarded quotient": "SELECT id FROM purchases WHERE seats <> 0 AND 6 / seats > 2",
     "guarded quotient in OR": "SELECT id FROM purchases WHERE seats = 0 OR 6 / seats > 2",
     "guarded quotient in CASE": "SELECT id, CASE WHEN seats <> 0 AND 6 / seats > 2 THEN 1 END FROM purchases",
+    "guarded quotient as a value": "SELECT id, seats <> 0 AND 6 / seats > 2, seats = 0 OR 6 / seats > 2 FROM purchases",
+    "guarded cast in an aggregate": "SELECT bool_or(coupon ~ '^[0-9]+$' AND coupon::int > 1) FROM purchases",
     "CASE in a list": "SELECT id FROM purchases WHERE event + 1 IN (nullif(seats, 3), 4)",
     "computed column in a list": """SELECT id FROM (SELECT id, event, nullif(seats, 3) AS k FROM purchases) p
         WHERE event + 1 IN (k, 4)""",
@@ -146,12 +148,12 @@ def test_an_invalid_query_fails(connection, postgres, query):
 @pytest.mark.parametrize(
     "value",
     [
-        "seats <> 0 AND 6 / seats > 2",
+        "CASE WHEN (SELECT count(*) FROM shows) = 1 THEN (SELECT id FROM shows) END",
         "CASE WHEN id < 0 THEN (SELECT 1 / count(*) FROM shows WHERE id < 0) END",
         "CASE WHEN seats <> 0 THEN (SELECT count(*) FROM shows s WHERE s.id = 2 / p.seats) END",
     ],
 )
-def test_known_issue_a_guard_prevents_a_division_by_zero(fetch_rows, postgres, value):
+def test_known_issue_a_guard_prevents_an_error_in_a_subquery(fetch_rows, postgres, value):
     query = f"SELECT {value} FROM purchases p ORDER BY id"
     assert postgres.execute(query).fetchall() == fetch_rows(query)
 

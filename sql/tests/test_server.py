@@ -253,10 +253,31 @@ def test_the_rows_of_a_window_count_toward_the_memory_limit(cluster, call):
         connection.execute(f"SELECT {call} OVER () FROM generate_series(1, 1000000) i LIMIT 1")
 
 
+def format_keys(key_count):
+    return ", ".join(f"i + {number}" for number in range(key_count))
+
+
+HUGE_STATEMENTS = {
+    "terms": "SELECT 1" + "+1" * 130_000,
+    "unions": "SELECT 1" + " UNION SELECT 1" * 17_000,
+    "parentheses": "SELECT " + "(" * 9999,
+    "length": " " * 300_000,
+    "unions of values": "UNION ".join(["VALUES(1)"] * 17_000),
+    "columns of values": f"VALUES ({'1, ' * 1700}1)",
+    "window keys": f"SELECT sum(i) OVER (PARTITION BY {format_keys(33)}) FROM generate_series(1, 2) i",
+    "window functions": "SELECT "
+    + ", ".join(f"sum({number}) OVER (ORDER BY {format_keys(30)})" for number in range(60))
+    + " FROM generate_series(1, 2) i",
+    "rollup keys": f"SELECT 1 FROM generate_series(1, 2) i GROUP BY ROLLUP ({'i, ' * 100}i)",
+    "group keys": f"SELECT 1 FROM generate_series(1, 2) i GROUP BY {format_keys(1700)}",
+    "sort keys": f"SELECT 1 FROM generate_series(1, 2) i ORDER BY {format_keys(1700)}",
+}
+
+
 @pytest.mark.parametrize(
     "query",
-    ["SELECT 1" + "+1" * 130_000, "SELECT 1" + " UNION SELECT 1" * 17_000, "SELECT " + "(" * 9999, " " * 300_000],
-    ids=["terms", "unions", "parentheses", "length"],
+    HUGE_STATEMENTS.values(),
+    ids=HUGE_STATEMENTS,
 )
 def test_a_huge_statement_is_refused(fetch_rows, query):
     with pytest.raises((errors.StatementTooComplex, errors.SyntaxError)):

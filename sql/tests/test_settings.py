@@ -187,3 +187,9 @@ def test_an_isolation_level_without_a_transaction_gives_a_warning(connection):
     connection.add_notice_handler(lambda notice: codes.append(notice.sqlstate))
     connection.execute("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE")
     assert codes == ["25P01"]
+
+
+def test_abort_is_a_rollback(connection, fetch_rows):
+    connection.execute("BEGIN; SET application_name = 'aborted'")
+    assert connection.execute("ABORT WORK").statusmessage == "ROLLBACK"
+    assert fetch_rows("SHOW application_name") == [("",)]

@@ -85,7 +85,7 @@ impl PhysicalOptimizerRule for CountWindowInputs {
                     properties,
                     keeps_order: true,
                     window_function_count,
-                    max_row_count: None,
+                    batch_limit: None,
                 }) as _))
             })
         };
@@ -93,9 +93,30 @@ impl PhysicalOptimizerRule for CountWindowInputs {
     }
 }
 
-pub fn split_batches(input: Arc<dyn ExecutionPlan>, max_row_count: usize) -> Arc<dyn ExecutionPlan> {
-    let (properties, max_row_count) = (input.properties().clone(), Some(max_row_count));
-    Arc::new(BoundaryExec { input, properties, keeps_order: true, window_function_count: None, max_row_count })
+#[derive(Clone, Copy, Debug)]
+pub struct BatchLimit {
+    pub row_count: usize,
+    /// A single row can exceed it.
+    pub text_bytes: usize,
+}
+
+impl BatchLimit {
+    fn split_batch(self, batch: RecordBatch) -> Vec<RecordBatch> {
+        let row_count = batch.num_rows();
+        let has_excess_text = || batch.columns().iter().map(count_text_bytes).sum::<usize>() > self.text_bytes;
+        let part_row_count = match row_count {
+            _ if row_count > self.row_count => self.row_count,
+            2.. if has_excess_text() => row_count.div_ceil(2),
+            _ => return vec![batch],
+        };
+        let starts = (0..row_count).step_by(part_row_count);
+        starts.flat_map(|start| self.split_batch(batch.slice(start, part_row_count.min(row_count - start)))).collect()
+    }
+}
+
+pub fn split_batches(input: Arc<dyn ExecutionPlan>, batch_limit: BatchLimit) -> Arc<dyn ExecutionPlan> {
+    let (properties, batch_limit) = (input.properties().clone(), Some(batch_limit));
+    Arc::new(BoundaryExec { input, properties, keeps_order: true, window_function_count: None, batch_limit })
 }
 
 fn count_text_bytes(array: &ArrayRef) -> usize {
@@ -121,7 +142,7 @@ struct BoundaryExec {
     /// Set if a window reads this operator.
     window_function_count: Option<usize>,
     /// Set if this operator only splits batches.
-    max_row_count: Option<usize>,
+    batch_limit: Option<BatchLimit>,
 }
 
 impl BoundaryExec {
@@ -129,7 +150,7 @@ impl BoundaryExec {
         let orderings = input.properties().equivalence_properties().oeq_class().iter().filter(|_| keeps_order).cloned();
         let orderings = EquivalenceProperties::new_with_orderings(input.schema(), orderings);
         let properties = Arc::new(PlanProperties::clone(input.properties()).with_eq_properties(orderings));
-        Arc::new(Self { input, properties, keeps_order, window_function_count: None, max_row_count: None })
+        Arc::new(Self { input, properties, keeps_order, window_function_count: None, batch_limit: None })
     }
 }
 
@@ -170,9 +191,9 @@ impl ExecutionPlan for BoundaryExec {
     fn with_new_children(self: Arc<Self>, mut children: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
         check_limits()?;
         let input = children.remove(0);
-        Ok(match self.window_function_count.or(self.max_row_count) {
-            Some(_) => Arc::new(Self { properties: input.properties().clone(), input, ..*self }),
-            None => Self::wrap(input, self.keeps_order),
+        Ok(match self.window_function_count.is_some() || self.batch_limit.is_some() {
+            true => Arc::new(Self { properties: input.properties().clone(), input, ..*self }),
+            false => Self::wrap(input, self.keeps_order),
         })
     }
 
@@ -182,11 +203,11 @@ impl ExecutionPlan for BoundaryExec {
             check_limits()?;
             batch
         });
-        if let Some(max_row_count) = self.max_row_count {
+        if let Some(batch_limit) = self.batch_limit {
             let split_batch = move |batch: RecordBatch| {
-                stream::iter((0..batch.num_rows()).step_by(max_row_count).map(move |start| {
+                stream::iter(batch_limit.split_batch(batch).into_iter().map(|part| {
                     check_limits()?;
-                    Ok::<_, DataFusionError>(batch.slice(start, max_row_count.min(batch.num_rows() - start)))
+                    Ok::<_, DataFusionError>(part)
                 }))
             };
             return Ok(Box::pin(RecordBatchStreamAdapter::new(

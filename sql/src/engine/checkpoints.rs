@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
-use datafusion::arrow::datatypes::{FieldRef, Schema};
+use datafusion::arrow::datatypes::{DataType, FieldRef, Schema};
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::config::ConfigOptions;
@@ -13,18 +13,20 @@ use datafusion::error::Result;
 use datafusion::logical_expr::{Accumulator, ColumnarValue, JoinType};
 use datafusion::physical_expr::expressions::{Column, lit};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec, NestedLoopJoinExecBuilder};
 use datafusion::physical_plan::projection::{ProjectionExec, ProjectionExpr};
 use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
 
-use super::boundary::split_batches;
+use super::boundary::{BatchLimit, split_batches};
 use crate::limits::check_limits;
 
 /// What an operator may build from one batch. Only one with more than 64 columns gets fewer rows than the default.
 const MAX_BATCH_VALUES: usize = 1 << 19;
+/// The text that all aggregates of an operator may copy from one batch. Their memory is counted only after the batch.
+const MAX_AGGREGATED_BYTES: usize = 4 << 20;
 
 /// Must run last, since the other rules do not see through its expressions.
 #[derive(Debug)]
@@ -54,18 +56,28 @@ pub fn compute_max_row_count(node: &Arc<dyn ExecutionPlan>) -> usize {
 /// These operators build as many rows as their last input has. The others follow the session's batch size.
 fn split_wide_input(node: Arc<dyn ExecutionPlan>, batch_size: usize) -> Result<Transformed<Arc<dyn ExecutionPlan>>> {
     let max_row_count = compute_max_row_count(&node);
-    if max_row_count >= batch_size || !["AggregateExec", "CrossJoinExec", "ProjectionExec"].contains(&node.name()) {
+    let copy_count = node.downcast_ref::<AggregateExec>().map_or(0, count_text_operands);
+    let is_wide = max_row_count < batch_size || copy_count > 1;
+    if !is_wide || !["AggregateExec", "CrossJoinExec", "ProjectionExec"].contains(&node.name()) {
         return Ok(Transformed::no(node));
     }
+    let text_bytes = MAX_AGGREGATED_BYTES.checked_div(copy_count).unwrap_or(usize::MAX);
+    let batch_limit = BatchLimit { row_count: max_row_count, text_bytes };
     let mut input_count = node.children().len();
     node.map_children(|input| {
         input_count -= 1;
-        Ok(if input_count == 0 {
-            Transformed::yes(split_batches(input, max_row_count))
-        } else {
-            Transformed::no(input)
-        })
+        Ok(if input_count == 0 { Transformed::yes(split_batches(input, batch_limit)) } else { Transformed::no(input) })
     })
+}
+
+/// The arguments and sort keys of the aggregates that are text or bytes.
+fn count_text_operands(node: &AggregateExec) -> usize {
+    let (schema, reads_rows) = (node.input_schema(), node.mode().input_mode() == AggregateInputMode::Raw);
+    let calls = node.aggr_expr().iter().filter(|_| reads_rows).map(|call| call.all_expressions());
+    let operands = calls.flat_map(|call| call.args.into_iter().take(1).chain(call.order_by_exprs));
+    operands
+        .filter(|operand| matches!(operand.data_type(&schema), Ok(DataType::Utf8View | DataType::BinaryView)))
+        .count()
 }
 
 fn insert_checkpoints(node: Arc<dyn ExecutionPlan>) -> Result<Transformed<Arc<dyn ExecutionPlan>>> {

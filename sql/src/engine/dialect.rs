@@ -1,10 +1,10 @@
-//! PostgreSQL's dialect, with a call of [`check_limits`] before each expression.
+//! PostgreSQL's dialect, with a call of [`check_limits`] before each expression, and what sqlparser reads otherwise.
 //!
 //! The parser backtracks, so its time for invalid nested expressions is exponential.
 
 use std::any::TypeId;
 
-use datafusion::sql::sqlparser::ast::Expr;
+use datafusion::sql::sqlparser::ast::{Expr, Statement, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -24,8 +24,23 @@ macro_rules! delegate_methods {
 
 impl Dialect for CheckedDialect {
     /// The parser does not try an alternative after this error. Its caller calls [`check_limits`] for the cause.
-    fn parse_prefix(&self, _parser: &mut Parser<'_>) -> Option<Result<Expr, ParserError>> {
-        check_limits().err().map(|_| Err(ParserError::RecursionLimitExceeded))
+    fn parse_prefix(&self, parser: &mut Parser<'_>) -> Option<Result<Expr, ParserError>> {
+        if check_limits().is_err() {
+            return Some(Err(ParserError::RecursionLimitExceeded));
+        }
+        // sqlparser would read `NOT EXISTS (...) IS NULL` as `(NOT EXISTS (...)) IS NULL`.
+        if !parser.parse_keywords(&[Keyword::NOT, Keyword::EXISTS]) {
+            return None;
+        }
+        parser.prev_token();
+        Some(parser.parse_subexpr(self.prec_value(Precedence::UnaryNot)).map(|operand| match operand {
+            Expr::Exists { subquery, negated } => Expr::Exists { subquery, negated: !negated },
+            operand => Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(operand) },
+        }))
+    }
+
+    fn parse_statement(&self, parser: &mut Parser<'_>) -> Option<Result<Statement, ParserError>> {
+        parser.parse_keyword(Keyword::ABORT).then(|| parser.parse_rollback())
     }
 
     // `dialect`, and every method that `PostgreSqlDialect` implements. Compare them when sqlparser is upgraded.

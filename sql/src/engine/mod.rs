@@ -12,7 +12,9 @@ mod distinct_count;
 mod execution;
 mod operators;
 mod optimizer;
+mod ordered_concatenation;
 mod output;
+mod parameters;
 mod rewrite;
 mod statement;
 mod syntax;
@@ -20,7 +22,7 @@ mod syntax;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
-use binder::{Binder, Table, Tables};
+use binder::{Binder, Parameters, Table, Tables};
 use chrono::NaiveDateTime;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
@@ -42,8 +44,7 @@ use output::convert_batch;
 pub use output::convert_schema;
 pub use statement::{MAX_STATEMENT_BYTES, ParsedStatement, parse_statements};
 
-use crate::error::{ErrorKind, Result};
-use crate::functions::SqlType;
+use crate::error::Result;
 use crate::limits::set_memory_limit;
 use crate::table::{Snapshot, SnapshotSchema, TableOptions};
 
@@ -179,20 +180,7 @@ impl QueryPlan {
         Self { unsupported_time_zone, ..self }
     }
 
-    /// The type of each parameter, if its context implies one.
-    pub fn list_parameter_types(&self) -> Result<Vec<Option<DataType>>> {
-        let Some(query) = &self.query else { return Ok(Vec::new()) };
-        let binder = self.create_binder(None);
-        // A parameter that the client declares can make the statement valid, so binding its values reports errors.
-        if let Err(error) = binder.bind_statement(query)
-            && matches!(error.kind, ErrorKind::UndefinedColumn | ErrorKind::Cancelled | ErrorKind::OutOfMemory)
-        {
-            return Err(error);
-        }
-        Ok(binder.into_parameter_types().into_iter().map(|found| found.map(SqlType::to_arrow)).collect())
-    }
-
-    fn create_binder<'a>(&'a self, parameters: Option<&'a [ScalarValue]>) -> Binder<'a> {
+    fn create_binder<'a>(&'a self, parameters: Parameters<'a>) -> Binder<'a> {
         Binder::new(&self.state, &self.tables, parameters, self.start_time, self.unsupported_time_zone.as_deref())
     }
 
@@ -201,7 +189,7 @@ impl QueryPlan {
         let Some(query) = &self.query else {
             return Ok(self.plan.clone());
         };
-        let binder = self.create_binder(Some(parameters));
+        let binder = self.create_binder(Parameters::Values(parameters));
         let plan = binder.bind_statement(query)?;
         self.schema.add_resolved_names(binder.into_resolved_names());
         Ok(match self.plan.clone() {

@@ -7,7 +7,9 @@ use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::error::DataFusionError;
 
 use crate::error::Result;
-use crate::functions::{NumericType, PARSED_TEXT_SCALE, Value, build_array, format_interval, format_time};
+use crate::functions::{
+    NumericType, PARSED_TEXT_SCALE, Value, build_array, format_float, format_interval, format_time,
+};
 
 /// `choose_type` returns the new type of the column at an index, if it changes.
 pub fn convert_schema(schema: &Schema, choose_type: impl Fn(usize, &DataType) -> Option<DataType>) -> SchemaRef {
@@ -38,6 +40,7 @@ fn convert_array(array: &ArrayRef, data_type: &DataType) -> Result<ArrayRef> {
             value if *data_type != DataType::Utf8View => return append(&value),
             Value::Numeric(number) if scale < PARSED_TEXT_SCALE => number.pad_scale(scale).to_string(),
             Value::Numeric(number) => number.to_string(),
+            Value::Float(float) => format_float(float),
             Value::Timestamp(time) => format_time(time),
             Value::Timestamptz(time) => format_time(time) + "+00",
             Value::Interval(interval) => format_interval(interval),

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Select, Statement, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{Expr, Query, SetExpr, Statement, Visit, Visitor};
 use datafusion::sql::sqlparser::parser::Parser;
 
 use super::dialect::CheckedDialect;
@@ -68,16 +68,34 @@ struct Inspector {
     table_count: usize,
 }
 
-impl Visitor for Inspector {
-    type Break = SqlError;
-
-    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<SqlError> {
-        self.table_count += select.from.iter().map(|table| 1 + table.joins.len()).sum::<usize>().max(1);
+impl Inspector {
+    fn count_tables(&mut self, table_count: usize) -> ControlFlow<SqlError> {
+        self.table_count += table_count;
         if self.table_count > MAX_TABLE_COUNT {
             return ControlFlow::Break(
                 ErrorKind::TooComplex
                     .with_message(format!("the statement has more than {MAX_TABLE_COUNT} tables and subqueries")),
             );
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+impl Visitor for Inspector {
+    type Break = SqlError;
+
+    /// Every operand of a set operation counts as at least one table, so the limit also bounds their depth.
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<SqlError> {
+        let mut operands = vec![&*query.body];
+        while let Some(operand) = operands.pop() {
+            match operand {
+                SetExpr::SetOperation { left, right, .. } => operands.extend([&**left, &**right]),
+                SetExpr::Query(_) => {}
+                SetExpr::Select(select) => {
+                    self.count_tables(select.from.iter().map(|table| 1 + table.joins.len()).sum::<usize>().max(1))?;
+                }
+                _ => self.count_tables(1)?,
+            }
         }
         ControlFlow::Continue(())
     }

@@ -79,6 +79,14 @@ pub(super) fn resolve_relation(text: &str, table_oid: i32) -> Result<i32> {
     oid.ok_or_else(|| ErrorKind::Planning.with_message(format!("the relation {text:?} does not exist")))
 }
 
+/// PostgreSQL truncates a literal that is compared with a `"char"` to one byte, but not a `text`.
+pub(super) fn check_char(text: &str) -> Result<&str> {
+    if text.len() > 1 {
+        return refuse(format!("a \"char\" can be compared only with one ASCII character, not with '{text:.60}'"));
+    }
+    Ok(text)
+}
+
 pub(super) fn get_role_name(oid: i32) -> Result<&'static str> {
     if oid == OWNER_OID { Ok("postgres") } else { fail(format!("there is no role with the id {oid}")) }
 }

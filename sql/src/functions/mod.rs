@@ -13,9 +13,9 @@ mod value;
 
 pub use catalog::{FIRST_USER_OID, get_type_oid};
 pub use kernel::{Kernel, Operation, build_array, create_scalar};
-pub use numeric::{MAX_SCALE, Numeric, NumericType, PARSED_TEXT_SCALE, check_float};
+pub use numeric::{MAX_SCALE, Numeric, NumericType, PARSED_TEXT_SCALE, check_float, format_float};
 pub use signatures::{
-    AGGREGATES, CATALOG_FUNCTIONS, FUNCTIONS, Function, INTERVAL_LENGTH, SINGLE_ROW_CHECK, WINDOW_VALUE_CHECKS,
+    AGGREGATES, CATALOG_FUNCTIONS, COMPARISON_KEYS, FUNCTIONS, Function, SINGLE_ROW_CHECK, WINDOW_VALUE_CHECKS,
 };
 pub use text::MAX_VALUE_BYTES;
 pub use time::{check_range, format_interval, format_time};

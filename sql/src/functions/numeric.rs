@@ -270,12 +270,21 @@ pub fn parse_float(text: &str) -> Result<f64> {
     }
 }
 
-/// Removes the sign of a zero, because Arrow orders -0 before 0.
+/// The shortest digits that identify `float`, in PostgreSQL's notation.
+pub fn format_float(float: f64) -> String {
+    let scientific_text = format!("{float:e}");
+    let (digits, exponent) = scientific_text.split_once('e').expect("the float is finite");
+    match exponent.parse::<i32>().expect("the exponent is an integer") {
+        -4..15 => float.to_string(),
+        exponent => format!("{digits}e{exponent:+03}"),
+    }
+}
+
 pub fn check_float(float: f64, may_be_zero: bool) -> Result<f64> {
     if !float.is_finite() || float == 0.0 && !may_be_zero {
         return fail("float8 overflow or underflow: the value is out of range");
     }
-    Ok(float + 0.0)
+    Ok(float)
 }
 
 pub fn check_integer<T: TryFrom<i64>>(integer: Option<impl Into<i64>>) -> Result<T> {

@@ -50,9 +50,11 @@ macro_rules! define_functions {
     };
 }
 
-/// What comparisons and sorts use in place of an interval.
-pub static INTERVAL_LENGTH: &Function =
-    &(define_functions! { "length"(a: Interval) -> Numeric = Numeric::new(time::measure_interval(*a), 0); })[0];
+/// What comparisons and sorts use in place of a value.
+pub static COMPARISON_KEYS: &[Function] = define_functions! {
+    "length"(a: Interval) -> Numeric = Numeric::new(time::measure_interval(*a), 0);
+    "normalize_zero"(a: Float) -> Float = a + 0.0;
+};
 
 /// A window function copies its value into each row, and does not count that memory.
 pub static WINDOW_VALUE_CHECKS: &[Function] = define_functions! {
@@ -67,6 +69,7 @@ pub static SINGLE_ROW_CHECK: &Function = &(define_functions! {
 
 /// Only a statement on the catalog can have these names.
 pub static CATALOG_FUNCTIONS: &[Function] = define_functions! {
+    "pg_catalog.check_char"(text: Text) -> Text = catalog::check_char(text)?;
     "pg_catalog.format_type"(a: Integer, b: Integer) -> Text = catalog::format_type(*a, *b)?;
     "pg_catalog.to_regtype"(a: Text) -> Integer => catalog::find_type_oid(a)?;
     "pg_catalog.parse_table_name"(a: Text) -> Text => catalog::parse_table_name(a)?;

@@ -4,15 +4,16 @@
 //!
 //! - A statement runs only on threads of its own, which the kernel schedules: its connection's thread, and the
 //!   [`Workers`] of its query. The main runtime is left with sockets and timers.
+//! - Between two steps of a statement, as in a suspended portal, no timeout runs, so its workers are paused.
 //! - Each of those threads has an [`Interrupt`], and every long loop calls [`check_limits`].
 
 mod allocator;
 
 use std::cell::RefCell;
 use std::pin::pin;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Condvar, Mutex, OnceLock};
 
 pub use allocator::CountingAllocator;
 use futures::FutureExt;
@@ -42,10 +43,20 @@ struct Interrupt {
     error: OnceLock<SqlError>,
     /// Since the previous check of the heap.
     allocated_bytes: AtomicUsize,
+    /// Changes only while `pause_lock` is held.
+    is_paused: AtomicBool,
+    pause_lock: Mutex<()>,
+    resumed: Condvar,
+    /// Those of the [`Workers`] that a step has resumed.
+    worker_interrupts: Mutex<Vec<Arc<Interrupt>>>,
 }
 
 impl Interrupt {
     fn check(&self) -> Result<()> {
+        if self.is_paused.load(Relaxed) {
+            let guard = self.pause_lock.lock().expect("no holder panics");
+            drop(self.resumed.wait_while(guard, |()| self.is_paused.load(Relaxed) && self.error.get().is_none()));
+        }
         let byte_count = allocator::take_allocated_bytes();
         if byte_count > 0
             && self.allocated_bytes.fetch_add(byte_count, Relaxed) + byte_count > HEAP_CHECK_INTERVAL_BYTES
@@ -61,6 +72,13 @@ impl Interrupt {
     /// The first error stays.
     fn stop(&self, error: SqlError) {
         self.error.get_or_init(|| error);
+        self.set_paused(false);
+    }
+
+    fn set_paused(&self, is_paused: bool) {
+        let _guard = self.pause_lock.lock().expect("no holder panics");
+        self.is_paused.store(is_paused, Relaxed);
+        self.resumed.notify_all();
     }
 }
 
@@ -109,11 +127,18 @@ pub async fn run_until<T, E: From<SqlError>>(
         CURRENT_INTERRUPT.set(None);
         poll
     });
-    tokio::select! {
+    let result = tokio::select! {
         biased;
         () = stopped.notified() => Err(interrupt.error.get().expect("the watcher has set it").clone().into()),
         result = work => result,
-    }
+    };
+    interrupt
+        .worker_interrupts
+        .lock()
+        .expect("no holder panics")
+        .drain(..)
+        .for_each(|workers| workers.set_paused(true));
+    result
 }
 
 pub fn create_runtime_builder() -> Builder {
@@ -147,8 +172,16 @@ impl Workers {
         Ok(Self { runtime: Some(runtime), interrupt })
     }
 
-    /// While the guard exists, the tasks that this thread spawns run on the workers.
+    /// Resumes the workers until the current [`run_until`] returns. While the guard exists, the tasks that this thread
+    /// spawns run on them.
     pub fn enter(&self) -> EnterGuard<'_> {
+        if let Some(step) = CURRENT_INTERRUPT.with_borrow(Option::clone) {
+            let mut interrupts = step.worker_interrupts.lock().expect("no holder panics");
+            if !interrupts.iter().any(|other| Arc::ptr_eq(other, &self.interrupt)) {
+                interrupts.push(self.interrupt.clone());
+                self.interrupt.set_paused(false);
+            }
+        }
         self.runtime.as_ref().expect("only `drop` takes it").enter()
     }
 }

@@ -20,14 +20,19 @@ use crate::functions::{FUNCTIONS, Numeric, SqlType, Value, check_float, check_ra
 
 /// For each parameter, the type that the client declared, or else the one that its context implies, or else text.
 pub fn resolve_parameter_types(plan: &QueryPlan, declared_types: &[Option<Type>]) -> PgWireResult<Vec<Type>> {
-    let mut inferred_types = plan.list_parameter_types()?;
+    let declared_types = declared_types.iter().map(|declared| declared.clone().filter(|other| *other != Type::UNKNOWN));
+    let declared_types = Vec::from_iter(declared_types);
+    let values = declared_types
+        .iter()
+        .map(|declared| declared.as_ref().map(|wire_type| decode_parameter(None, wire_type, true)).transpose());
+    let mut inferred_types = plan.infer_parameter_types(values.collect::<Result<_, _>>()?)?;
     inferred_types.resize(inferred_types.len().max(declared_types.len()), None);
     let types = inferred_types.into_iter().enumerate().map(|(index, inferred_type)| {
         match (declared_types.get(index).cloned().flatten(), inferred_type) {
-            (Some(declared_type), _) if declared_type != Type::UNKNOWN => Ok(declared_type),
-            (_, None | Some(DataType::Null)) => Ok(Type::TEXT),
-            (_, Some(DataType::Decimal256(..))) => Ok(Type::NUMERIC),
-            (_, Some(inferred_type)) => into_pg_type(&inferred_type),
+            (Some(declared_type), _) => Ok(declared_type),
+            (_, None) => Ok(Type::TEXT),
+            (_, Some(SqlType::Numeric)) => Ok(Type::NUMERIC),
+            (_, Some(inferred_type)) => into_pg_type(&inferred_type.to_arrow()),
         }
     });
     types.collect()
@@ -122,10 +127,10 @@ pub fn describe_columns(schema: &Schema, format: &Format) -> PgWireResult<Vec<Fi
 
 pub fn encode_output(output: QueryOutput, format: &Format) -> PgWireResult<QueryResponse> {
     let columns = Arc::new(describe_columns(&output.schema, format)?);
-    // The library encodes decimals of only 28 digits, and its text of times and intervals is not PostgreSQL's.
+    // The library encodes decimals of only 28 digits, and its text of floats, times and intervals is not PostgreSQL's.
     let output = output.convert(|index, data_type| match SqlType::from_arrow(data_type)? {
         SqlType::Numeric => Some(DataType::Utf8View),
-        SqlType::Timestamp | SqlType::Timestamptz | SqlType::Interval if format.is_text(index) => {
+        SqlType::Float | SqlType::Timestamp | SqlType::Timestamptz | SqlType::Interval if format.is_text(index) => {
             Some(DataType::Utf8View)
         }
         _ => None,

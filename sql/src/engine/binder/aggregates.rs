@@ -2,22 +2,23 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, FieldRef};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::error::DataFusionError;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
-use datafusion::logical_expr::utils::AggregateOrderSensitivity;
+use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_name};
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, WindowFunctionDefinition, cast, lit,
 };
 use datafusion::scalar::ScalarValue;
 
 use super::expressions::create_case;
-use super::{Binder, Scope};
+use super::{Binder, MAX_COLUMN_COUNT, MAX_WINDOW_KEY_COUNT, Scope, check_list_length};
 use crate::engine::checkpoints::CheckedAccumulator;
 use crate::engine::distinct_count::DistinctTextCounter;
 use crate::engine::operators::remove_duplicates;
+use crate::engine::ordered_concatenation::OrderedConcatenation;
 use crate::error::{ErrorKind, Result};
 use crate::functions::{AGGREGATES, NumericType, Operation, SqlType, WINDOW_VALUE_CHECKS, refuse};
 use crate::table::SUMMABLE_PRECISION;
@@ -33,7 +34,9 @@ impl Binder<'_> {
         parameters.args = self.bind_aggregated(call.func.name(), std::mem::take(&mut parameters.args), scope)?;
         if parameters.distinct {
             self.check_key(parameters.args[0].clone(), scope)?;
+            parameters.args[0] = self.make_comparable(std::mem::take(&mut parameters.args[0]), scope)?;
         }
+        check_list_length("the ORDER BY of an aggregate", parameters.order_by.len(), MAX_COLUMN_COUNT)?;
         self.bind_sort_keys(&mut parameters.order_by, scope)?;
         if parameters.distinct && parameters.order_by.iter().any(|key| key.expr != parameters.args[0]) {
             return Err(
@@ -93,7 +96,7 @@ impl Binder<'_> {
             "sum" => arguments = vec![self.widen_summand(arguments.remove(0), scope)?],
             "string_agg" => {
                 let delimiter = arguments[1].as_literal().and_then(|delimiter| delimiter.try_as_str()?);
-                if delimiter.is_none_or(|delimiter| delimiter.len() > MAX_DELIMITER_BYTES) {
+                if !self.is_non_null_constant(&arguments[1]) || delimiter.map_or(0, str::len) > MAX_DELIMITER_BYTES {
                     return refuse(format!(
                         "the delimiter of string_agg must be a constant of at most {MAX_DELIMITER_BYTES} bytes"
                     ));
@@ -120,6 +123,8 @@ impl Binder<'_> {
 
     pub(super) fn bind_window_function(&self, mut call: WindowFunction, scope: &Scope<'_>) -> Result<WindowFunction> {
         let (name, parameters) = (call.fun.name(), &mut call.params);
+        let key_count = parameters.partition_by.len() + parameters.order_by.len();
+        check_list_length("the list of a window's keys", key_count, MAX_WINDOW_KEY_COUNT)?;
         let arguments = std::mem::take(&mut parameters.args);
         parameters.args = match (name, arguments.len()) {
             ("row_number" | "rank" | "dense_rank", 0) => arguments,
@@ -134,7 +139,7 @@ impl Binder<'_> {
             }
         }
         for key in &mut parameters.partition_by {
-            *key = self.check_key(self.bind(std::mem::take(key), scope)?, scope)?;
+            *key = self.make_comparable(self.check_key(self.bind(std::mem::take(key), scope)?, scope)?, scope)?;
         }
         parameters.partition_by = remove_duplicates(std::mem::take(&mut parameters.partition_by));
         self.apply_filter(parameters.filter.take(), parameters.args.iter_mut().take(1), scope)?;
@@ -165,7 +170,7 @@ impl Binder<'_> {
             (arguments.len() > 1).then(|| self.convert_implicitly(arguments.remove(1), SqlType::Integer, scope));
         let mut arguments = self.unify(arguments, name, scope)?;
         if let Some(offset) = offset.transpose()? {
-            if offset.as_literal().is_none_or(|offset| offset.is_null())
+            if !self.is_non_null_constant(&offset)
                 || arguments[1..].iter().any(|default| default.as_literal().is_none())
             {
                 return refuse(format!("the offset and the default of {name} must be constants; use coalesce"));
@@ -200,6 +205,10 @@ impl AggregateUDFImpl for UnorderedAggregate {
     }
 
     fn state_fields(&self, arguments: StateFieldsArgs<'_>) -> Result<Vec<FieldRef>, DataFusionError> {
+        if !arguments.is_distinct && !arguments.ordering_fields.is_empty() {
+            let name = format_state_name(arguments.name, "entries");
+            return Ok(vec![Field::new(name, DataType::LargeBinary, true).into()]);
+        }
         self.0.state_fields(arguments)
     }
 
@@ -216,6 +225,9 @@ impl AggregateUDFImpl for UnorderedAggregate {
         if arguments.is_distinct && self.name() == "count" {
             let counter = DistinctTextCounter::new(arguments.expr_fields[0].data_type().clone());
             return Ok(Box::new(CheckedAccumulator(Box::new(counter))));
+        }
+        if !arguments.is_distinct && !arguments.order_bys.is_empty() {
+            return Ok(Box::new(CheckedAccumulator(Box::new(OrderedConcatenation::new(&arguments)?))));
         }
         Ok(Box::new(CheckedAccumulator(self.0.accumulator(arguments)?)))
     }

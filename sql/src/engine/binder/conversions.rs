@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Expr, lit};
 use super::expressions::get_parameter_index;
 use super::{Binder, Scope};
 use crate::error::{ErrorKind, Result};
-use crate::functions::{FUNCTIONS, INTERVAL_LENGTH, NumericType, Operation, SqlType, refuse};
+use crate::functions::{COMPARISON_KEYS, FUNCTIONS, NumericType, Operation, SqlType, refuse};
 
 impl Binder<'_> {
     pub(super) fn cast(&self, operand: Expr, target: SqlType, scope: &Scope<'_>) -> Result<Expr> {
@@ -18,8 +18,11 @@ impl Binder<'_> {
             }
             (None, _) => {
                 if let Expr::Placeholder(parameter) = &operand {
-                    let mut types = self.inferred_types.borrow_mut();
-                    types.entry(get_parameter_index(&parameter.id)).or_default().get_or_insert(target);
+                    let mut implied_types = self.implied_types.borrow_mut();
+                    let types = implied_types.entry(get_parameter_index(&parameter.id)).or_default();
+                    if !types.contains(&target) {
+                        types.push(target);
+                    }
                 } else if !matches!(operand, Expr::Literal(..)) {
                     return refuse(format!("the type of {:.60} is not supported; cast it", operand.to_string()));
                 }
@@ -53,12 +56,14 @@ impl Binder<'_> {
         if scope.get_type(&operand)?.is_some() { Ok(operand) } else { self.cast(operand, SqlType::Text, scope) }
     }
 
-    /// Arrow compares the months of intervals first, then the days, so 1 day would exceed 1,000 hours.
+    /// Arrow compares the months of intervals first, then the days, so 1 day would exceed 1,000 hours. It also orders
+    /// the float -0 before 0.
     pub(super) fn make_comparable(&self, operand: Expr, scope: &Scope<'_>) -> Result<Expr> {
-        if scope.get_type(&operand)? == Some(SqlType::Interval) {
-            return self.call_function(INTERVAL_LENGTH, vec![operand], scope);
+        let sql_type = scope.get_type(&operand)?;
+        match COMPARISON_KEYS.iter().find(|function| Some(function.parameters[0]) == sql_type) {
+            Some(function) => self.call_function(function, vec![operand], scope),
+            None => Ok(operand),
         }
-        Ok(operand)
     }
 
     pub(super) fn unify(&self, operands: Vec<Expr>, context: &str, scope: &Scope<'_>) -> Result<Vec<Expr>> {

@@ -3,10 +3,11 @@
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::expr::{InList, Placeholder};
 use datafusion::logical_expr::{Between, BinaryExpr, Case, Expr, Operator, binary_expr, cast, lit};
 
 use super::references::create_subquery;
-use super::{Binder, Scope};
+use super::{Binder, Parameters, Scope};
 use crate::engine::rewrite::{rewrite_plan, short_circuit};
 use crate::error::{ErrorKind, Result};
 use crate::functions::{MAX_VALUE_BYTES, Operation, SqlType, refuse};
@@ -51,18 +52,7 @@ impl Binder<'_> {
                 let test = lower.and(self.compare(operand, Operator::LtEq, self.bind(*high, scope)?, scope)?);
                 if negated { Expr::Not(Box::new(test)) } else { test }
             }
-            Expr::InList(test) => {
-                let operands = self.bind_all([*test.expr].into_iter().chain(test.list), scope)?;
-                let mut operands = self.unify_compared(operands, "IN", scope)?;
-                // DataFusion takes an item for a constant if it is one for an empty batch, as CASE can be, and as a
-                // column can become when its filter moves. A kernel's result never is.
-                let items = operands.drain(1..).map(|item| match item {
-                    Expr::Literal(..) => Ok(item),
-                    item => self.call_kernel(Operation::Argument, vec![item.clone()], scope.get_arrow_type(&item)?),
-                });
-                let items = items.collect::<Result<_>>()?;
-                operands.remove(0).in_list(items, test.negated)
-            }
+            Expr::InList(test) => self.bind_in_list(test, scope)?,
             Expr::Case(case) => self.bind_case(case, scope)?,
             Expr::ScalarFunction(call) => self.bind_call(call.args, scope)?,
             Expr::AggregateFunction(_) | Expr::WindowFunction(_) => {
@@ -92,11 +82,12 @@ impl Binder<'_> {
 
     fn bind_parameter(&self, name: String) -> Result<Expr> {
         let index = get_parameter_index(&name);
-        let Some(parameters) = self.parameters else {
-            self.inferred_types.borrow_mut().entry(index).or_default();
-            return Ok(Expr::Placeholder(datafusion::logical_expr::expr::Placeholder::new_with_field(name, None)));
+        let value = match self.parameters {
+            Parameters::Values(values) => values.get(index),
+            Parameters::Types(values) if let Some(Some(value)) = values.get(index) => Some(value),
+            Parameters::Types(_) => return Ok(Expr::Placeholder(Placeholder::new_with_field(name, None))),
         };
-        match parameters.get(index) {
+        match value {
             Some(value) => {
                 // Its text may have had no offset.
                 if SqlType::from_arrow(&value.data_type()) == Some(SqlType::Timestamptz) {
@@ -131,6 +122,34 @@ impl Binder<'_> {
     pub(super) fn compare(&self, left: Expr, operator: Operator, right: Expr, scope: &Scope<'_>) -> Result<Expr> {
         let mut operands = self.unify_compared(vec![left, right], &operator.to_string(), scope)?;
         Ok(binary_expr(operands.remove(0), operator, operands.remove(0)))
+    }
+
+    /// As in PostgreSQL, only the items without columns get a common type. Each other item is compared in its own.
+    fn bind_in_list(&self, test: InList, scope: &Scope<'_>) -> Result<Expr> {
+        let operand = self.bind(*test.expr, scope)?;
+        let mut groups: Vec<(Option<SqlType>, Vec<Expr>)> = Vec::new();
+        for item in self.bind_all(test.list, scope)? {
+            let item_type = scope.get_type(&item)?.filter(|_| item.any_column_refs());
+            match groups.iter_mut().find(|(group_type, _)| *group_type == item_type) {
+                Some((_, items)) => items.push(item),
+                None => groups.push((item_type, vec![item])),
+            }
+        }
+        groups.sort_by_key(|(group_type, _)| group_type.is_some());
+        let tests = groups.into_iter().enumerate().map(|(index, (_, mut operands))| {
+            operands.insert(0, if index == 0 { operand.clone() } else { self.copy_operand(&operand)? });
+            let mut operands = self.unify_compared(operands, "IN", scope)?;
+            // DataFusion takes an item for a constant if it is one for an empty batch, as CASE can be, and as a
+            // column can become when its filter moves. A kernel's result never is.
+            let items = operands.drain(1..).map(|item| match item {
+                Expr::Literal(..) => Ok(item),
+                item => self.call_kernel(Operation::Argument, vec![item.clone()], scope.get_arrow_type(&item)?),
+            });
+            let items = items.collect::<Result<_>>()?;
+            Ok(operands.remove(0).in_list(items, test.negated))
+        });
+        let tests = tests.collect::<Result<Vec<_>>>()?.into_iter();
+        Ok(tests.reduce(if test.negated { Expr::and } else { Expr::or }).expect("the parser admits no empty list"))
     }
 
     fn bind_case(&self, case: Case, scope: &Scope<'_>) -> Result<Expr> {

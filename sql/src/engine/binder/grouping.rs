@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Case, Expr, GroupingSet, LogicalPlan, SortExpr, W
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr, Select};
 
 use super::names::{Label, Namespace};
-use super::{Binder, Scope};
+use super::{Binder, MAX_COLUMN_COUNT, MAX_ROLLUP_KEY_COUNT, Scope, check_list_length};
 use crate::engine::operators::{create_aggregate, create_projection, remove_duplicates};
 use crate::error::{ErrorKind, Result, SqlError};
 use crate::functions::refuse;
@@ -133,6 +133,7 @@ impl Binder<'_> {
             params.partition_by.iter_mut().chain(params.order_by.iter_mut().map(|key| &mut key.expr))
         });
         let keys = Vec::from_iter(keys);
+        check_list_length("the list of the keys of all window functions", keys.len(), MAX_COLUMN_COUNT)?;
         let key_columns = self.names.append_columns(&mut plan, keys.iter().map(|key| Expr::clone(key)))?;
         keys.into_iter().zip(key_columns).for_each(|(key, column)| *key = column.into());
         // The functions of one node have the same keys.
@@ -164,6 +165,7 @@ impl Binder<'_> {
                     columns.push(self.names.create_column("call"));
                     columns.len() - 1
                 });
+                check_list_length("the list of aggregates or window functions", calls.len(), MAX_COLUMN_COUNT)?;
                 Ok(Transformed::yes(columns[index].clone().into()))
             });
             *value = result?.data;
@@ -191,6 +193,10 @@ fn list_group_keys(select: &Select) -> Result<(Vec<&ast::Expr>, Vec<usize>)> {
             }
         }
         _ => return refuse("GROUP BY takes at most one ROLLUP, which has no empty list"),
+    }
+    match set_lengths.len() {
+        1 => check_list_length("GROUP BY", keys.len(), MAX_COLUMN_COUNT)?,
+        _ => check_list_length("GROUP BY with ROLLUP", keys.len(), MAX_ROLLUP_KEY_COUNT)?,
     }
     Ok((keys, set_lengths))
 }

@@ -20,7 +20,7 @@ mod subqueries;
 mod tables;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use chrono::NaiveDateTime;
@@ -30,9 +30,11 @@ use datafusion::common::{DFSchema, ScalarValue, TableReference};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, SortExpr};
 use datafusion::sql::sqlparser::ast::Query;
+pub use expressions::get_parameter_index;
 use names::{Label, Namespace};
 
 use super::operators::{ColumnNames, create_projection};
+use super::parameters::ImpliedTypes;
 use super::rewrite::rewrite_plan;
 use crate::error::{ErrorKind, Result};
 use crate::functions::{Operation, SqlType, refuse};
@@ -40,8 +42,12 @@ use crate::limits::check_limits;
 
 /// Twice the limit of a statement's text, since a table in WITH counts with each use, and so does that use.
 const MAX_EXPANDED_TABLE_COUNT: usize = 2 * super::statement::MAX_TABLE_COUNT;
-/// As in PostgreSQL. Each `*` of a nested query could multiply the columns.
+/// As in PostgreSQL, for a select list and every list of keys. Each `*` of a nested query could multiply the columns.
 const MAX_COLUMN_COUNT: usize = 1664;
+/// DataFusion plans each function of a window without a call of [`check_limits`], in cubic time of its keys.
+const MAX_WINDOW_KEY_COUNT: usize = 32;
+/// DataFusion's limit, which it checks only after it has built every grouping set.
+const MAX_ROLLUP_KEY_COUNT: usize = 64;
 
 /// The tables that a statement names. Only those of `information_schema` have the schema in their key.
 pub type Tables = HashMap<String, Table>;
@@ -51,17 +57,23 @@ pub enum Table {
     View(Box<Query>),
 }
 
+/// A `Utf8` value or a NULL without a type gets its type from its context.
+#[derive(Clone, Copy)]
+pub enum Parameters<'a> {
+    Values(&'a [ScalarValue]),
+    /// A NULL of each type that is known. The binder collects the types that the uses of the others imply.
+    Types(&'a [Option<ScalarValue>]),
+}
+
 pub struct Binder<'a> {
     state: &'a SessionState,
     tables: &'a Tables,
-    /// A `Utf8` value or NULL gets its type from its context. `None` infers the types of the parameters instead.
-    parameters: Option<&'a [ScalarValue]>,
+    parameters: Parameters<'a>,
     start_time: NaiveDateTime,
     /// The session's, if it is not UTC.
     unsupported_time_zone: Option<&'a str>,
     names: ColumnNames,
-    /// By the parameter's index.
-    inferred_types: RefCell<BTreeMap<usize, Option<SqlType>>>,
+    implied_types: RefCell<ImpliedTypes>,
     /// The size of the parameters and operands that were written more than once.
     copied_bytes: Cell<usize>,
     table_count: Cell<usize>,
@@ -102,11 +114,11 @@ impl<'a> Binder<'a> {
     pub fn new(
         state: &'a SessionState,
         tables: &'a Tables,
-        parameters: Option<&'a [ScalarValue]>,
+        parameters: Parameters<'a>,
         start_time: NaiveDateTime,
         unsupported_time_zone: Option<&'a str>,
     ) -> Self {
-        let (names, inferred_types, copied_bytes, table_count, resolved_names, joined_values) = Default::default();
+        let (names, implied_types, copied_bytes, table_count, resolved_names, joined_values) = Default::default();
         Self {
             state,
             tables,
@@ -114,7 +126,7 @@ impl<'a> Binder<'a> {
             start_time,
             unsupported_time_zone,
             names,
-            inferred_types,
+            implied_types,
             copied_bytes,
             table_count,
             joined_values,
@@ -142,11 +154,13 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// The type of each parameter, if its context implies one.
-    pub fn into_parameter_types(self) -> Vec<Option<SqlType>> {
-        let types = self.inferred_types.into_inner();
-        let count = types.last_key_value().map_or(0, |(index, _)| index + 1);
-        (0..count).map(|index| types.get(&index).copied().flatten()).collect()
+    pub fn into_implied_types(self) -> ImpliedTypes {
+        self.implied_types.into_inner()
+    }
+
+    /// Whether `operand` is a constant other than NULL, or a parameter whose value is not known yet.
+    fn is_non_null_constant(&self, operand: &Expr) -> bool {
+        operand.as_literal().is_some_and(|value| !value.is_null() || matches!(self.parameters, Parameters::Types(_)))
     }
 
     fn resolve_outputs(&self, selection: &Selection) -> Result<Vec<Expr>> {
@@ -172,15 +186,6 @@ impl<'a> Binder<'a> {
                 "the statement has more than {MAX_EXPANDED_TABLE_COUNT} tables and subqueries when each use of a WITH \
                  query is expanded"
             )));
-        }
-        Ok(())
-    }
-
-    fn check_column_count(&self, column_count: usize) -> Result<()> {
-        if column_count > MAX_COLUMN_COUNT {
-            return Err(
-                ErrorKind::TooComplex.with_message(format!("a select list has more than {MAX_COLUMN_COUNT} columns"))
-            );
         }
         Ok(())
     }
@@ -214,4 +219,11 @@ impl<'a> Binder<'a> {
             _ => Ok(operand),
         }
     }
+}
+
+fn check_list_length(list_name: &str, length: usize, max_length: usize) -> Result<()> {
+    if length > max_length {
+        return Err(ErrorKind::TooComplex.with_message(format!("{list_name} has more than {max_length} items")));
+    }
+    Ok(())
 }

@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::keys::find_output_index;
 use super::names::{Label, Namespace};
 use super::references::create_sort_key;
-use super::{Binder, Scope, Selection};
+use super::{Binder, MAX_COLUMN_COUNT, Scope, Selection, check_list_length};
 use crate::engine::operators::{create_aggregate, create_join, create_projection, list_columns};
 use crate::error::{ErrorKind, Result};
 use crate::functions::{SqlType, refuse};
@@ -141,7 +141,9 @@ impl Binder<'_> {
     }
 
     fn bind_values(&self, values: &ast::Values, namespace: &Namespace<'_>) -> Result<Selection> {
+        self.count_table()?;
         let column_count = values.rows[0].len();
+        check_list_length("a row of VALUES", column_count, MAX_COLUMN_COUNT)?;
         if column_count == 0 || values.rows.iter().any(|row| row.len() != column_count) {
             return Err(ErrorKind::Planning.with_message("the rows of VALUES must have the same number of columns"));
         }

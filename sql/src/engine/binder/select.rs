@@ -11,7 +11,7 @@ use super::names::{Label, NamedColumn, Namespace, create_missing_table_error, ge
 use super::references::create_sort_key;
 use super::row_ids::append_row_ids;
 use super::tables::{Relation, list_identifiers};
-use super::{Binder, Scope, Selection};
+use super::{Binder, MAX_COLUMN_COUNT, Scope, Selection, check_list_length};
 use crate::engine::operators::{create_filter, has_all_columns, remove_duplicates};
 use crate::error::{ErrorKind, Result};
 use crate::functions::refuse;
@@ -34,10 +34,11 @@ impl Binder<'_> {
         let (labels, mut values) = self.resolve_items(&select.projection, namespace)?;
         let mut add_key = |key| {
             let key = self.resolve_sort_key(key, &labels, &values[..labels.len()], namespace)?;
-            Ok(values.iter().position(|value| *value == key).unwrap_or_else(|| {
+            let index = values.iter().position(|value| *value == key).unwrap_or_else(|| {
                 values.push(key);
                 values.len() - 1
-            }))
+            });
+            check_list_length("a select list with its sort keys", values.len(), MAX_COLUMN_COUNT).map(|()| index)
         };
         let sort_indexes = order.iter().map(|key| add_key(&key.expr)).collect::<Result<Vec<_>>>()?;
         let distinct_indexes = match &select.distinct {
@@ -140,7 +141,7 @@ impl Binder<'_> {
                 }
                 _ => return refuse(format!("SELECT {item} is not supported here")),
             });
-            self.check_column_count(outputs.len())?;
+            check_list_length("a select list", outputs.len(), MAX_COLUMN_COUNT)?;
         }
         Ok(outputs.into_iter().unzip())
     }
@@ -154,7 +155,7 @@ impl Binder<'_> {
         outputs: &mut [Expr],
     ) -> Result<LogicalPlan> {
         self.bind_sort_keys(&mut order, &Scope { schema: input.schema() })?;
-        // Each column has an aggregate of its own, and all of them must choose the same one of tied rows.
+        // The first of tied rows is chosen.
         order.push(append_row_ids(&mut input, &self.names)?.sort(true, false));
         let mut calls = Vec::new();
         for value in

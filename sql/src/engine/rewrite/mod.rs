@@ -5,6 +5,7 @@
 mod columns;
 mod constants;
 mod filters;
+mod first_rows;
 mod terms;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -18,6 +19,7 @@ use crate::error::Result;
 pub fn rewrite_plan(plan: LogicalPlan, names: &ColumnNames) -> Result<LogicalPlan> {
     let outputs = plan.schema().columns();
     let plan = columns::select_columns(filters::push_terms(plan, Vec::new(), names)?, outputs)?;
+    let plan = terms::guard_operands(first_rows::pack_first_rows(plan, names)?)?;
     declare_nullable(constants::hide_large_constants(plan)?)
 }
 

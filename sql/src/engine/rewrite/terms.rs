@@ -1,12 +1,13 @@
 //! The terms of a conjunction. A row passes only if each term is true, so false and NULL are the same.
 
 use datafusion::common::Column;
-use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::utils::{conjunction, split_binary, split_binary_owned, split_conjunction};
-use datafusion::logical_expr::{BinaryExpr, Case, Expr, Operator, lit};
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, binary_expr, lit};
 
 use crate::engine::operators::{remove_duplicates, replace_columns};
 use crate::error::Result;
+use crate::limits::check_limits;
 
 /// Includes each term that every branch of an OR has, which can be the key of a join.
 pub fn split_terms(condition: Option<&Expr>) -> Vec<Expr> {
@@ -56,6 +57,31 @@ pub fn short_circuit(condition: Expr) -> Expr {
         },
         condition => condition,
     }
+}
+
+/// Like [`short_circuit`], for each AND and OR of `plan` whose value can also be NULL.
+pub fn guard_operands(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let guard_node = |node: LogicalPlan| node.map_expressions(|value| Ok(Transformed::yes(guard_value(value)?)));
+    Ok(plan.transform_up(guard_node)?.data)
+}
+
+fn guard_value(value: Expr) -> Result<Expr> {
+    check_limits()?;
+    let Expr::BinaryExpr(BinaryExpr { op: operator @ (Operator::And | Operator::Or), .. }) = value else {
+        return Ok(value.map_children(|operand| Ok(Transformed::yes(guard_value(operand)?)))?.data);
+    };
+    let combine = |operands: Vec<Expr>| {
+        operands.into_iter().reduce(|left, right| binary_expr(left, operator, right)).expect("there is an operand")
+    };
+    let operands = split_binary_owned(value, operator);
+    let guards = operands[..operands.iter().rposition(may_fail).unwrap_or(0)].to_vec();
+    let value = combine(operands.into_iter().map(guard_value).collect::<Result<_>>()?);
+    if guards.is_empty() {
+        return Ok(value);
+    }
+    let is_decided = if operator == Operator::Or { combine(guards) } else { Expr::Not(Box::new(combine(guards))) };
+    let branch = (Box::new(guard_value(short_circuit(is_decided))?), Box::new(lit(operator == Operator::Or)));
+    Ok(Expr::Case(Case::new(None, vec![branch], Some(Box::new(value)))))
 }
 
 fn chain_operands(mut operands: Vec<Expr>, operator: Operator) -> Option<Expr> {

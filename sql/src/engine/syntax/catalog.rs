@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::char_columns::check_char_operands;
 use super::empty_queries::{EMPTY_TABLES, replace_empty_query};
 use super::{remove_parentheses, rewrite_query};
 use crate::error::Result;
@@ -70,7 +71,10 @@ pub fn find_catalog_tokens(tokens: impl Iterator<Item = Token>) -> Option<Vec<To
 pub fn rewrite_catalog_statement(statement: &mut Statement) -> Result<()> {
     match VisitMut::visit(statement, &mut CatalogRewriter).break_value().or_else(|| find_refused_form(statement)) {
         Some(form) => refuse(format!("{form:.60} is not supported in a statement on pg_catalog or information_schema")),
-        None => Ok(()),
+        None => {
+            check_char_operands(statement);
+            Ok(())
+        }
     }
 }
 
@@ -196,7 +200,7 @@ fn list_elements(array: &Expr) -> Option<Vec<Expr>> {
 }
 
 /// The name and the arguments of a call that has no other part.
-fn split_call(expression: &Expr) -> Option<(String, Vec<&Expr>)> {
+pub(super) fn split_call(expression: &Expr) -> Option<(String, Vec<&Expr>)> {
     let Expr::Function(call) = expression else { return None };
     let FunctionArguments::List(list) = &call.args else { return None };
     let is_plain =
@@ -209,7 +213,7 @@ fn split_call(expression: &Expr) -> Option<(String, Vec<&Expr>)> {
 }
 
 /// Replaces the parameters of the expression `template` with `arguments`.
-fn fill_template(template: &str, arguments: &[&Expr]) -> Expr {
+pub(super) fn fill_template(template: &str, arguments: &[&Expr]) -> Expr {
     let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(template);
     let mut expression = parser.and_then(|mut parser| parser.parse_expr()).expect("each template is valid");
     let _ = visit_expressions_mut(&mut expression, |part| {

@@ -61,7 +61,7 @@ pub fn prepare_expression(expression: &mut Expr) -> Result<()> {
     refuse(format!("{:.60} is not supported{hint}", expression.to_string()))
 }
 
-fn is_comparison(operator: &BinaryOperator) -> bool {
+pub(super) fn is_comparison(operator: &BinaryOperator) -> bool {
     use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
     matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq)
 }

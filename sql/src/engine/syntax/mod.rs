@@ -2,6 +2,7 @@
 //! of [`CALL_FUNCTION`].
 
 mod catalog;
+mod char_columns;
 mod clauses;
 mod empty_queries;
 mod expressions;
