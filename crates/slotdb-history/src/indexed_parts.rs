@@ -2,10 +2,12 @@
 //!
 //! One of the waiting reads does that work. If it is cancelled the next one repeats it, from the cache of the archive.
 //! Once watches have passed one part, that read also uses the spare turns for the following parts.
+//! A scan of a slow store ends early with a shorter index, so that reads get pages, and turns move on, within a timeout.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join_all};
@@ -13,11 +15,12 @@ use parking_lot::Mutex;
 use slotdb_checkpoint::{BatchFilter, CheckpointRecord, StorageError};
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::{LogHead, LogPoint};
+use slotdb_format::time::Instant;
 use slotdb_txn::{IndexedPart, WriteIndexBuilder};
 use tokio::sync::Notify;
 
 use crate::index_cache::IndexCache;
-use crate::load_turns::{LoadTurn, LoadTurns, PartRange, TURN_COUNT};
+use crate::load_turns::{LoadTurns, PartRange, TURN_COUNT};
 use crate::ports::HistoryBucket;
 use crate::source::HistorySource;
 
@@ -26,6 +29,9 @@ const INDEX_CACHE_BYTES: usize = 128 << 20;
 const MIN_CACHED_PARTS: usize = 8;
 /// Bounds the CPU time of one page.
 const MAX_PARTS_PER_PAGE: usize = 64;
+const MAX_SCAN_DURATION: Duration = Duration::from_secs(1);
+const MIN_READAHEAD_BYTES: u64 = 1 << 20;
+const MAX_READAHEAD_BYTES: u64 = 16 << 20;
 
 pub(crate) struct IndexedParts {
     /// A part has at most this much of the log, or one data object.
@@ -36,6 +42,15 @@ pub(crate) struct IndexedParts {
     cache: Mutex<IndexCache>,
     loads: Mutex<BTreeMap<PartRange, Weak<PartLoad>>>,
     turns: LoadTurns,
+    last_scan: Mutex<LastScan>,
+}
+
+#[derive(Clone, Copy)]
+struct LastScan {
+    /// It has reached [`MAX_SCAN_DURATION`] before the end of its part.
+    is_incomplete: bool,
+    /// For the next scan. More than the store delivers within that duration would delay the first block.
+    readahead_bytes: u64,
 }
 
 /// Shared by the reads that wait for one part.
@@ -58,6 +73,7 @@ impl IndexedParts {
             cache,
             loads,
             turns: LoadTurns::new(),
+            last_scan: Mutex::new(LastScan { is_incomplete: false, readahead_bytes: MAX_READAHEAD_BYTES / 4 }),
         }
     }
 
@@ -95,7 +111,18 @@ impl IndexedParts {
         }
         let turn = self.turns.acquire_turn(range).await;
         // The waiting reads hold none of these futures.
-        let build = Box::pin(self.build_part(source, range, &load, turn)).inspect(|_| drop(loader_guard));
+        let build = Box::pin(async {
+            let _turn = turn;
+            if !self.last_scan.lock().is_incomplete {
+                let part = self.build_part(source, range, &load).await?;
+                if part.end.position > position {
+                    return Ok(part);
+                }
+                load.keyspaces.lock().extend(keyspaces);
+            }
+            self.build_part(source, (position, range.1), &load).await
+        });
+        let build = build.inspect(|_| drop(loader_guard));
         let mut part = join(build, Box::pin(self.read_ahead(source, newest, keyspaces, range))).await.0?;
         part.indexes.retain(|index| keyspaces.binary_search(&index.get_keyspace()).is_ok());
         Ok(Some(part))
@@ -127,7 +154,8 @@ impl IndexedParts {
         Ok(found.map(|(start, end)| (start.max(oldest), end.min(head))).filter(|(_, end)| *end > position))
     }
 
-    /// Builds the parts after `range` that get a spare turn, if the one before it is cached and small.
+    /// Builds the parts after `range` that get a spare turn, if the one before it is cached and small, and scans are
+    /// complete.
     async fn read_ahead<B: HistoryBucket>(
         &self,
         source: &HistorySource<B>,
@@ -140,7 +168,7 @@ impl IndexedParts {
             return;
         }
         // These watches would leave behind those of other tables, with which they share their scans.
-        if self.cache.lock().has_other_table(keyspaces, range.0) {
+        if self.cache.lock().has_other_table(keyspaces, range.0) || self.last_scan.lock().is_incomplete {
             return;
         }
         let mut ranges = Vec::new();
@@ -153,9 +181,9 @@ impl IndexedParts {
         let build_part = |range: PartRange| async move {
             let load = self.join_load(range);
             let _loader_guard = load.loader.try_lock().ok().filter(|_| measure_indexes(range.1).is_none())?;
-            let turn = self.turns.try_acquire_spare_turn(range)?;
+            let _turn = self.turns.try_acquire_spare_turn(range)?;
             load.keyspaces.lock().extend(keyspaces);
-            self.build_part(source, range, &load, turn).await.ok()
+            self.build_part(source, range, &load).await.ok()
         };
         join_all(ranges.into_iter().map(build_part)).await;
     }
@@ -170,21 +198,23 @@ impl IndexedParts {
         })
     }
 
+    /// The caller has a turn. The result may end before `end`, but after `start`.
     async fn build_part<B: HistoryBucket>(
         &self,
         source: &HistorySource<B>,
         (start, end): PartRange,
         load: &PartLoad,
-        _turn: LoadTurn<'_>,
     ) -> Result<IndexedPart, StorageError> {
         let (generation, started_at) = (self.cache.lock().generation, source.client.read_clock());
         let keyspaces = load.keyspaces.lock().clone();
-        let mut part = self.index_writes(source, (start, end), keyspaces.iter().copied().collect()).await?;
+        let deadline = Some(started_at + MAX_SCAN_DURATION);
+        let mut part = self.index_writes(source, (start, end), keyspaces.iter().copied().collect(), deadline).await?;
+        let end = part.end.position;
         // The first watch of a group arrives alone. If it went on without those of other tables, the group would split
         // at every part.
         let later_keyspaces = Vec::from_iter(load.keyspaces.lock().difference(&keyspaces).copied());
         if !later_keyspaces.is_empty() {
-            part.indexes.extend(self.index_writes(source, (start, end), later_keyspaces).await?.indexes);
+            part.indexes.extend(self.index_writes(source, (start, end), later_keyspaces, None).await?.indexes);
         }
         let byte_count: usize = part.indexes.iter().map(|index| index.get_memory_bytes()).sum();
         let duration = source.client.read_clock() - started_at;
@@ -205,17 +235,32 @@ impl IndexedParts {
         source: &HistorySource<B>,
         (start, end): PartRange,
         keyspaces: Vec<KeyspaceId>,
+        deadline: Option<Instant>,
     ) -> Result<IndexedPart, StorageError> {
         let mut builder = WriteIndexBuilder::new(&keyspaces);
-        let filter =
-            BatchFilter { keyspaces: Some(keyspaces), end: Some(LogPoint::Position(end)), ..BatchFilter::default() };
+        let (readahead_bytes, mut byte_count) = (self.last_scan.lock().readahead_bytes, 0);
+        let filter = BatchFilter { keyspaces: Some(keyspaces), end: Some(LogPoint::Position(end)), readahead_bytes };
         let mut scanner = source.create_scanner(LogHead { position: start, ..LogHead::default() }, filter);
+        let mut is_incomplete = false;
         while let Some(batch) = scanner.read_batch().await? {
             self.scanned_entry_count.fetch_add(batch.batch.entries.len() as u64, Relaxed);
             builder.add_batch(&batch.batch);
+            byte_count += batch.get_byte_count() as u64;
+            is_incomplete = batch.get_head().position < end
+                && deadline.is_some_and(|deadline| source.client.read_clock() >= deadline);
+            if is_incomplete {
+                break;
+            }
             tokio::task::coop::consume_budget().await;
         }
-        scanner.require_end()?;
+        if !is_incomplete {
+            scanner.require_end()?;
+        }
+        if deadline.is_some() {
+            let next_bytes = if is_incomplete { byte_count / 2 } else { readahead_bytes * 2 };
+            let readahead_bytes = next_bytes.clamp(MIN_READAHEAD_BYTES, MAX_READAHEAD_BYTES);
+            *self.last_scan.lock() = LastScan { is_incomplete, readahead_bytes };
+        }
         Ok(IndexedPart { indexes: builder.into_indexes().map(Arc::new).collect(), end: scanner.get_head() })
     }
 

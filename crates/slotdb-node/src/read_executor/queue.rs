@@ -28,6 +28,8 @@ const RESTART_BYTES_FACTOR: usize = 4;
 pub struct ReadQueue {
     executing: Arc<Semaphore>,
     costly_bytes: Arc<Semaphore>,
+    /// Held by the one read of history that waits for `costly_bytes`.
+    history_waiter: tokio::sync::Mutex<()>,
     pub account: Arc<ReadAccount>,
     /// How many reads wait for a permit of the node.
     node_waiters: watch::Sender<usize>,
@@ -94,6 +96,7 @@ impl ReadQueue {
             executing: Arc::new(Semaphore::new(max_executing)),
             account: Arc::default(),
             costly_bytes: Arc::new(Semaphore::new(max_costly_bytes)),
+            history_waiter: Default::default(),
             node_waiters: watch::Sender::new(0),
             closed: CancellationToken::new(),
         }
@@ -119,8 +122,14 @@ impl ReadQueue {
         self.closed.cancelled().await;
     }
 
-    /// `None` if the queue is closed.
+    /// For a read of history. Thousands of watches may ask at once, so they alternate with the connection's other costly
+    /// reads. `None` if the queue is closed.
     pub async fn acquire_costly_bytes(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
+        let _waiter = self.history_waiter.lock().await;
+        self.acquire_bytes(byte_count).await
+    }
+
+    async fn acquire_bytes(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
         self.costly_bytes.clone().acquire_many_owned(byte_count as u32).await.ok()
     }
 }
@@ -160,7 +169,7 @@ impl ReadQueues<'_> {
     /// For a read that was stopped when it needed `needed_bytes`. `None` if a queue is closed.
     pub async fn admit_costly_read(self, needed_bytes: usize) -> Option<Permits> {
         let costly_bytes = round_bytes(needed_bytes * RESTART_BYTES_FACTOR);
-        let connection = self.connection.acquire_costly_bytes(costly_bytes).await?;
+        let connection = self.connection.acquire_bytes(costly_bytes).await?;
         let node =
             NodePermit::Costly(self.node.costly_bytes.clone().acquire_many_owned(costly_bytes as u32).await.ok()?);
         Some(Permits {
@@ -243,5 +252,19 @@ mod tests {
         assert!([first, third].iter().all(|queues| start_read(*queues, CHEAP_READ_BYTES).is_some()));
         drop(largest_read);
         assert_eq!(waiting_read.now_or_never().flatten().unwrap().costly_bytes, 4 << 20);
+    }
+
+    #[test]
+    fn large_read_waits_for_one_queued_read_of_history() {
+        let connection = ReadQueue::new(1, MAX_READ_BYTES);
+        let node = NodeReadQueue::new(FairPermits::new(1, Box::new(|| 1.0)), MAX_READ_BYTES, 1);
+        let mut pages = Vec::from_iter((0..100).map(|_| Box::pin(connection.acquire_costly_bytes(MAX_READ_BYTES))));
+        let first_permit = pages.remove(0).now_or_never().flatten().unwrap();
+        assert!(pages.iter_mut().all(|page| page.now_or_never().is_none()));
+        let mut read = Box::pin(ReadQueues { connection: &connection, node: &node }.admit_costly_read(1 << 20));
+        assert!((&mut read).now_or_never().is_none());
+        drop(first_permit);
+        drop(pages.remove(0).now_or_never().flatten().unwrap());
+        assert!(read.now_or_never().flatten().is_some());
     }
 }

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use object_store::limit::LimitStore;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use slotdb_checkpoint::{ArchiveReader, Retention, read_newest};
+use slotdb_checkpoint::{ArchiveConfig, ArchiveReader, Retention, read_newest};
 use slotdb_format::ids::Position;
 use slotdb_format::model::{
     Consistency, Key, KeyRange, Mutation, MutationKind, Name, Operation, Query, QueryResult, TableChangeKind,
@@ -16,7 +17,7 @@ use slotdb_format::model::{
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_history::History;
 use slotdb_lsm::compaction::TreeConfig;
-use slotdb_store::{ObjectClient, StorageConfig, create_table_cache};
+use slotdb_store::{ObjectClient, StorageConfig, create_table_cache, start_checkpointer, start_engine};
 use slotdb_test_database::{TestDatabase, create_checkpointer, list_paths};
 
 use crate::history::create_request;
@@ -91,7 +92,11 @@ impl WatchedDatabase {
     /// A part of its index is one data object.
     async fn open_history(&self) -> History<ObjectClient> {
         let throttle = ThrottleConfig { wait_get_per_call: GET_LATENCY, ..ThrottleConfig::default() };
-        let client = ObjectClient::new(Arc::new(ThrottledStore::new(self.database.store.clone(), throttle)));
+        self.open_history_on(ThrottledStore::new(self.database.store.clone(), throttle)).await
+    }
+
+    async fn open_history_on(&self, store: impl object_store::ObjectStore) -> History<ObjectClient> {
+        let client = ObjectClient::new(Arc::new(store));
         let history = History::new(client.clone(), create_table_cache(client, &StorageConfig::default()), 100);
         history.observe_checkpoint(Arc::new(read_newest(&self.database.client).await.unwrap().record));
         history
@@ -225,6 +230,50 @@ async fn a_cancelled_read_leaves_its_part_to_those_that_wait_for_it() {
     let cancelled_read = tokio::time::timeout(GET_LATENCY / 2, read_page(&history, &watch));
     let (result, ()) = tokio::join!(cancelled_read, watched.follow_watch(&history, &watch, GET_LATENCY / 4));
     assert!(result.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_that_takes_longer_than_a_timeout_gives_pages_within_it() {
+    const TIMEOUT: Duration = Duration::from_secs(10);
+    let mut watched = WatchedDatabase::create(1, 0).await;
+    let client = watched.database.client.clone();
+    let engine = start_engine(create_table_cache(client.clone(), &StorageConfig::default()), TreeConfig::default());
+    watched.database.checkpointer =
+        start_checkpointer(engine.unwrap(), Arc::new(client), ArchiveConfig::default(), RETENTION);
+    let mut positions = Vec::new();
+    for key in 0..200 {
+        positions.push(watched.database.cursor.head.position);
+        let create_put = |key, value: String| Mutation {
+            table: watched.tables[0].clone(),
+            key: Key::from(key),
+            kind: MutationKind::Put { value: Value::from(serde_json::json!(value)), ttl_ms: None },
+        };
+        let mutations = [create_put(key, "small".to_owned()), create_put(KEY_COUNT, "x".repeat(150_000))];
+        let transaction = Transaction { mutations: mutations.into_iter().collect(), ..Transaction::default() };
+        watched.database.commit_batch(vec![Operation::Transaction(transaction)]).await;
+    }
+    watched.database.publish_and_collect().await;
+    watched.end = watched.database.cursor.head.position;
+    // One GET at a time, as on a full link.
+    let throttle = ThrottleConfig { wait_get_per_call: Duration::from_millis(150), ..ThrottleConfig::default() };
+    let store = LimitStore::new(ThrottledStore::new(watched.database.store.clone(), throttle), 1);
+    let history = watched.open_history_on(store).await.with_cache_bytes(ARCHIVE_CACHE_BYTES, usize::MAX);
+    let (watched, history) = (&watched, &history);
+    join_all([0, 90, 180].map(|index| {
+        let watch =
+            WatchQuery::new(vec![(watched.tables[0].clone(), KeyRange::between(0, KEY_COUNT))], positions[index]);
+        async move {
+            let (mut next, mut change_sets) = (watch.clone(), Vec::new());
+            while next.after < watched.end {
+                let result = tokio::time::timeout(TIMEOUT, read_page(history, &next)).await;
+                let (position, page) = result.expect("the page has timed out").unwrap();
+                next.after = position;
+                change_sets.extend(page);
+            }
+            assert_eq!(change_sets, watched.list_expected_changes(&watch).await);
+        }
+    }))
+    .await;
 }
 
 #[tokio::test(start_paused = true)]
