@@ -9,8 +9,10 @@ Found by a tester, a model.
 **Fix.** The copy writes `resume-slot` once a second while the log grows. A promoter reads the log before it changes a witness, so it now fails while the primary still runs.
 A comparison with the old primary's log was rejected, since a promotion usually cannot read it.
 
-The first version wrote the record without a condition. A paused leader's slots are harmless in a reused prefix, but its record would make a new database miss slots. So each write follows a read of the witness.
-A pause between the two remains, as for [any started PUT](../../docs/reference/known-issues.md#loss-of-data).
+The first version wrote the record without a condition. A paused leader's slots are harmless in a reused prefix, but its record would make a new database miss slots. So each write follows a read of the witness that has taken under 1 s; a tester had paused a leader during that read.
+A pause during the PUT remains, as for [any started PUT](../../docs/reference/known-issues.md#loss-of-data).
+
+A second tester found that the record also stopped the next leader, which used to copy the lost writes again. Its takeover now heeds only the lease, and it keeps the old record until it has caught up.
 
 **Test.** `lost_end_of_a_mirrors_log_fails_verify_and_promote`.
 

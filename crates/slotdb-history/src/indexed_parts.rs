@@ -53,9 +53,17 @@ struct LastScan {
     readahead_bytes: u64,
 }
 
+impl LastScan {
+    fn record_scan(&mut self, is_incomplete: bool, log_bytes: u64) {
+        let next_bytes = if is_incomplete { log_bytes / 2 } else { self.readahead_bytes * 2 };
+        *self = Self { is_incomplete, readahead_bytes: next_bytes.clamp(MIN_READAHEAD_BYTES, MAX_READAHEAD_BYTES) };
+    }
+}
+
 /// Shared by the reads that wait for one part.
 #[derive(Default)]
 struct PartLoad {
+    start: Position,
     /// Those that a read has asked for since they were last indexed.
     keyspaces: Mutex<BTreeSet<KeyspaceId>>,
     /// Held by the read that waits for a turn, or has it.
@@ -191,7 +199,7 @@ impl IndexedParts {
     fn join_load(&self, range: PartRange) -> Arc<PartLoad> {
         let mut loads = self.loads.lock();
         loads.get(&range).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let load = Arc::default();
+            let load = Arc::new(PartLoad { start: range.0, ..PartLoad::default() });
             loads.retain(|_, other| other.strong_count() > 0);
             loads.insert(range, Arc::downgrade(&load));
             load
@@ -208,13 +216,18 @@ impl IndexedParts {
         let (generation, started_at) = (self.cache.lock().generation, source.client.read_clock());
         let keyspaces = load.keyspaces.lock().clone();
         let deadline = Some(started_at + MAX_SCAN_DURATION);
-        let mut part = self.index_writes(source, (start, end), keyspaces.iter().copied().collect(), deadline).await?;
+        let (mut part, log_bytes) =
+            self.index_writes(source, (start, end), keyspaces.iter().copied().collect(), deadline).await?;
+        // The short rest of a part says nothing about the store's speed.
+        if part.end.position < end || start == load.start {
+            self.last_scan.lock().record_scan(part.end.position < end, log_bytes);
+        }
         let end = part.end.position;
         // The first watch of a group arrives alone. If it went on without those of other tables, the group would split
         // at every part.
         let later_keyspaces = Vec::from_iter(load.keyspaces.lock().difference(&keyspaces).copied());
         if !later_keyspaces.is_empty() {
-            part.indexes.extend(self.index_writes(source, (start, end), later_keyspaces, None).await?.indexes);
+            part.indexes.extend(self.index_writes(source, (start, end), later_keyspaces, None).await?.0.indexes);
         }
         let byte_count: usize = part.indexes.iter().map(|index| index.get_memory_bytes()).sum();
         let duration = source.client.read_clock() - started_at;
@@ -230,38 +243,30 @@ impl IndexedParts {
         Ok(part)
     }
 
+    /// Also returns the size of the scanned batches.
     async fn index_writes<B: HistoryBucket>(
         &self,
         source: &HistorySource<B>,
         (start, end): PartRange,
         keyspaces: Vec<KeyspaceId>,
         deadline: Option<Instant>,
-    ) -> Result<IndexedPart, StorageError> {
+    ) -> Result<(IndexedPart, u64), StorageError> {
         let mut builder = WriteIndexBuilder::new(&keyspaces);
         let (readahead_bytes, mut byte_count) = (self.last_scan.lock().readahead_bytes, 0);
         let filter = BatchFilter { keyspaces: Some(keyspaces), end: Some(LogPoint::Position(end)), readahead_bytes };
         let mut scanner = source.create_scanner(LogHead { position: start, ..LogHead::default() }, filter);
-        let mut is_incomplete = false;
-        while let Some(batch) = scanner.read_batch().await? {
+        loop {
+            let Some(batch) = scanner.read_batch().await? else { break scanner.require_end()? };
             self.scanned_entry_count.fetch_add(batch.batch.entries.len() as u64, Relaxed);
             builder.add_batch(&batch.batch);
             byte_count += batch.get_byte_count() as u64;
-            is_incomplete = batch.get_head().position < end
-                && deadline.is_some_and(|deadline| source.client.read_clock() >= deadline);
-            if is_incomplete {
+            if deadline.is_some_and(|deadline| source.client.read_clock() >= deadline) {
                 break;
             }
             tokio::task::coop::consume_budget().await;
         }
-        if !is_incomplete {
-            scanner.require_end()?;
-        }
-        if deadline.is_some() {
-            let next_bytes = if is_incomplete { byte_count / 2 } else { readahead_bytes * 2 };
-            let readahead_bytes = next_bytes.clamp(MIN_READAHEAD_BYTES, MAX_READAHEAD_BYTES);
-            *self.last_scan.lock() = LastScan { is_incomplete, readahead_bytes };
-        }
-        Ok(IndexedPart { indexes: builder.into_indexes().map(Arc::new).collect(), end: scanner.get_head() })
+        let indexes = builder.into_indexes().map(Arc::new).collect();
+        Ok((IndexedPart { indexes, end: scanner.get_head() }, byte_count))
     }
 
     pub fn clear_cache(&self) {

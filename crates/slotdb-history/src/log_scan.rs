@@ -164,6 +164,12 @@ impl<B: HistoryBucket> LogScanner<B> {
         self.last_slot_number
     }
 
+    /// The scan takes `slot_number` for the result of [`read_complete_below`].
+    pub fn with_complete_below(mut self, slot_number: SlotNumber) -> Self {
+        self.reader.tail.expect_slots_below(slot_number);
+        Self { has_read_lease: true, ..self }
+    }
+
     pub fn into_tail(self) -> LogTail {
         self.reader.tail
     }

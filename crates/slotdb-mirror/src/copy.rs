@@ -19,7 +19,7 @@ use futures::task::SpawnExt;
 use futures::{SinkExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use slotdb_checkpoint::{SegmentFetcher, StorageError, ValueLoss, read_floor};
-use slotdb_format::ids::{DatabaseId, NodeId, Position};
+use slotdb_format::ids::{DatabaseId, NodeId, Position, SlotNumber};
 use slotdb_format::log::{EpochMode, LogCursor, LogHead, SealedBatch};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::segment::SegmentError;
@@ -27,11 +27,12 @@ use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse
 use slotdb_format::stored::lease::{RENEWAL_INTERVAL, encode_lease_without_holder};
 use slotdb_format::stored::witness::WitnessStatus;
 use slotdb_format::wire::{MIRROR_SLOT_INTERVAL, MirrorProgress};
+use slotdb_history::{LogScanner, UncopiedBatches, read_recorded_slot};
 use slotdb_log::SlotPolicy;
 use slotdb_lsm::compaction::Spawner;
 use slotdb_lsm::segments::SegmentReader;
 
-use crate::epoch::{MirrorBucket, MirrorEpoch, TakeoverResult, read_log};
+use crate::epoch::{MirrorBucket, MirrorEpoch, TakeoverResult, continue_scan};
 use crate::identity::read_mirror_checkpoint;
 use crate::repair::{MirrorTail, REPAIR_POLL_INTERVAL};
 use crate::source::{BatchQueue, BatchSource, inline_values};
@@ -177,7 +178,17 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
         let known_cursor =
             self.progress.lock().cursor.filter(|known| known.resume_slot > newest.record.cursor.resume_slot);
         let cursor = known_cursor.unwrap_or(newest.record.cursor);
-        let Some(tail) = read_log(mirror, cursor, drop).await? else { return Ok(TakeoverResult::Refused(cursor)) };
+        // Lost slots that only `resume-slot` shows are copied again. A node of the mirror has applied those below its lease.
+        let applied_below = match read_recorded_slot(mirror, ObjectName::Lease).await {
+            Err(StorageError::Damaged { .. }) => SlotNumber(0),
+            result => result?,
+        };
+        let mut scanner =
+            LogScanner::new(mirror.clone(), cursor, UncopiedBatches::Ignore).with_complete_below(applied_below);
+        if continue_scan(&mut scanner, None, drop).await?.is_none() {
+            return Ok(TakeoverResult::Refused(cursor));
+        }
+        let tail = scanner.into_tail();
         MirrorEpoch::take_over(mirror.clone(), tail, (node_id, EpochMode::Copy, self.task.select_pacing().1), drop)
             .await
     }
@@ -229,11 +240,16 @@ impl<B: MirrorBucket, F: Fn(MirrorProgress)> Copier<B, F> {
     /// Unlike a slot, the record would damage a later database in the prefix, so each write follows a read of the witness.
     async fn record_resume_slots(&self) -> Infallible {
         let (mirror, mut stored_slot) = (&self.task.mirror, None);
+        // The earlier record may show lost slots, so it stays until their batches have been copied again.
+        let first_position = self.task.queue.get_end_position();
         loop {
             mirror.start_timer(RENEWAL_INTERVAL).await;
-            let resume_slot = self.progress.lock().cursor.map(|cursor| cursor.resume_slot);
+            let cursor = self.progress.lock().cursor.filter(|cursor| cursor.head.position >= first_position);
+            let (resume_slot, started_at) = (cursor.map(|cursor| cursor.resume_slot), mirror.read_clock());
             if let Some(slot) = resume_slot.filter(|_| resume_slot != stored_slot)
                 && self.require_attached_witness().await.is_ok()
+                // The process may have been paused after that read.
+                && mirror.read_clock() - started_at < RENEWAL_INTERVAL
             {
                 let chunks = vec![encode_lease_without_holder(slot, None)];
                 let request =

@@ -4,12 +4,12 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use slotdb_checkpoint::StorageError;
 use slotdb_format::cluster_version::ClusterVersion;
-use slotdb_format::ids::NodeId;
+use slotdb_format::ids::{NodeId, SlotNumber};
 use slotdb_format::log::{EpochMode, LogCursor, SealedBatch};
-use slotdb_format::store::{StoreRequest, StoreResponse};
+use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse};
 use slotdb_format::stored::lease::RENEWAL_INTERVAL;
 use slotdb_format::time::Instant;
-use slotdb_history::{HistoryBucket, LogScanner, UncopiedBatches};
+use slotdb_history::{HistoryBucket, LogScanner, UncopiedBatches, read_recorded_slot};
 use slotdb_log::{Candidacy, Epoch, EpochEvent, EpochTag, HedgeDelays, LogError, LogTail, LogWriter, SlotPolicy};
 
 /// A takeover fails once the bucket has answered nothing for this many renewal intervals.
@@ -39,17 +39,42 @@ pub(crate) enum TakeoverResult<B> {
 pub(crate) async fn read_log<B: MirrorBucket>(
     bucket: &B,
     cursor: LogCursor,
-    mut on_batch: impl FnMut(SealedBatch),
+    on_batch: impl FnMut(SealedBatch),
 ) -> Result<Option<LogTail>, StorageError> {
     let mut scanner = LogScanner::new(bucket.clone(), cursor, UncopiedBatches::Ignore);
-    loop {
+    Ok(continue_scan(&mut scanner, None, on_batch).await?.map(|_| scanner.into_tail()))
+}
+
+/// Reads to the end of the log or to the slot `goal`, and returns whether it has found the end. `None` if the floor has
+/// passed `scanner`. The future may be dropped.
+pub(crate) async fn continue_scan<B: MirrorBucket>(
+    scanner: &mut LogScanner<B>,
+    goal: Option<SlotNumber>,
+    mut on_batch: impl FnMut(SealedBatch),
+) -> Result<Option<bool>, StorageError> {
+    while goal.is_none_or(|goal| scanner.get_cursor().resume_slot < goal) {
         match scanner.read_batch().await {
             Ok(Some(batch)) => on_batch(batch),
-            Ok(None) => return Ok(Some(scanner.into_tail())),
+            Ok(None) => return Ok(Some(true)),
             Err(StorageError::NotRetained { .. }) => return Ok(None),
             Err(error) => return Err(error),
         }
     }
+    Ok(Some(false))
+}
+
+/// Returns a resume slot that the log's writer has recorded after this call, and so never while the log does not grow.
+/// A reader that is slower than that writer finds no end of the log.
+pub(crate) async fn wait_for_later_slot(bucket: &impl MirrorBucket) -> SlotNumber {
+    let mut slots = Vec::new();
+    // The PUT of the second value may have started before this call.
+    while slots.len() < 3 {
+        // The caller's own reads report a failing store.
+        slots.extend(read_recorded_slot(bucket, ObjectName::ResumeSlot).await);
+        slots.dedup();
+        bucket.start_timer(RENEWAL_INTERVAL / 4).await;
+    }
+    slots[2]
 }
 
 impl<B: MirrorBucket> MirrorEpoch<B> {

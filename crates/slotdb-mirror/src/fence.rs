@@ -12,7 +12,7 @@ use slotdb_format::stored::witness::WITNESS_LEASE;
 use slotdb_format::wire::MIRROR_SLOT_INTERVAL;
 use slotdb_txn::Catalog;
 
-use crate::epoch::{MirrorBucket, read_log};
+use crate::epoch::{MirrorBucket, read_log, wait_for_later_slot};
 use crate::identity::read_mirror_checkpoint;
 
 /// The promoter's clock may be faster than a node's by one part in this many.
@@ -50,7 +50,12 @@ pub async fn is_log_growing(mirror: &impl MirrorBucket, mirror_id: DatabaseId) -
         if read_index > 0 {
             mirror.start_timer(GROWTH_INTERVAL).await;
         }
-        let Some(tail) = read_log(mirror, cursor, drop).await? else { return Ok(false) };
+        let tail = tokio::select! {
+            biased;
+            tail = read_log(mirror, cursor, drop) => tail?,
+            _ = wait_for_later_slot(mirror) => return Ok(true),
+        };
+        let Some(tail) = tail else { return Ok(false) };
         if std::mem::replace(&mut cursor, tail.get_cursor()).head == cursor.head && read_index > 0 {
             return Ok(false);
         }

@@ -18,11 +18,11 @@ use slotdb_format::model::MirrorMode;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::stored::witness::{Witness, WitnessStatus};
 use slotdb_format::time::Timestamp;
-use slotdb_history::apply_catalog_effects;
+use slotdb_history::{LogScanner, UncopiedBatches, apply_catalog_effects};
 use slotdb_log::SlotPolicy;
 use slotdb_txn::Catalog;
 
-use crate::epoch::{MirrorBucket, MirrorEpoch, TakeoverResult, read_log};
+use crate::epoch::{MirrorBucket, MirrorEpoch, TakeoverResult, continue_scan, read_log, wait_for_later_slot};
 use crate::fence::{OldPrimary, fence_primary, has_witness_lease};
 use crate::history::{draw_start_position, restart_history};
 use crate::identity::read_mirror_checkpoint;
@@ -219,9 +219,21 @@ where
             apply_catalog_effects(&mut catalog.lock(), &batch.batch);
             queue.push_batch(batch);
         };
-        let Some(tail) = read_log(self.mirror, record.cursor, on_batch).await? else { return Ok(None) };
+        let mut scanner = LogScanner::new(self.mirror.clone(), record.cursor, UncopiedBatches::Ignore);
+        let scan = tokio::select! {
+            biased;
+            scan = continue_scan(&mut scanner, None, on_batch) => scan,
+            goal = wait_for_later_slot(self.mirror) => continue_scan(&mut scanner, Some(goal), on_batch).await,
+        };
+        let Some(has_found_end) = scan? else { return Ok(None) };
         let read_catalog = catalog.lock().clone();
         let revoked_revision = self.raise_witnesses(&read_catalog).await?;
+        // The witnesses end the primary's copy. The leader of a promoted mirror continues, but its log permits no claim.
+        let needs_end = !has_found_end && scanner.get_cursor().get_role().mode != EpochMode::Async;
+        if needs_end && continue_scan(&mut scanner, None, on_batch).await?.is_none() {
+            return Ok(None);
+        }
+        let tail = scanner.into_tail();
         let claim = self.create_claim(EpochMode::Promoting);
         let cursor = match MirrorEpoch::take_over(self.mirror.clone(), tail, claim, on_batch).await? {
             TakeoverResult::Active(epoch) => epoch.get_read_cursor(),

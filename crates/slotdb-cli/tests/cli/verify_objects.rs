@@ -1,4 +1,6 @@
 //! `verify` reads every object that a node, a restore or a promotion needs.
+use serde_json::json;
+
 use crate::process::{Output, Server};
 use crate::store::*;
 
@@ -80,6 +82,13 @@ fn lost_end_of_a_mirrors_log_fails_verify_and_promote() {
     expect_problem(&store, "log/");
     store.run_command(LIVE, &["promote"]).expect_exit_code(4).expect_error("log/");
     assert_eq!(store.read_object("witness"), witness, "the promotion has ended the primary");
+
+    // The next leader copies the lost writes again.
+    let node = store.start_node(PRIMARY, "600000");
+    put_row(&node, &["seats", "2", "2"]);
+    wait_until("the record is replaced", || store.run_command(LIVE, &["verify"]).exit_code == Some(0));
+    store.run_command(LIVE, &["promote"]).expect_exit_code(0);
+    assert_eq!(scan_values(&store.start_node(LIVE, "600000"), &["seats"]), json!([1, 2]));
 }
 
 #[test]

@@ -276,6 +276,18 @@ async fn a_part_that_takes_longer_than_a_timeout_gives_pages_within_it() {
     .await;
 }
 
+/// Thousands of watches wait for each other's pages.
+#[tokio::test(start_paused = true)]
+async fn a_page_with_many_changes_ends_with_its_part() {
+    let watched = WatchedDatabase::create(1, 20).await;
+    let watch = WatchQuery::new(vec![(watched.tables[0].clone(), KeyRange::all())], watched.start);
+    let history = watched.open_history().await;
+    watched.follow_watch(&history, &watch, Duration::ZERO).await;
+    let (position, change_sets) = read_page(&history, &watch).await.unwrap();
+    let change_count: usize = change_sets.iter().map(|change_set| change_set.changes.len()).sum();
+    assert!(position < watched.end && (1000..1200).contains(&change_count), "{change_count} changes");
+}
+
 #[tokio::test(start_paused = true)]
 async fn damage_before_a_position_in_its_part_does_not_stop_a_watch() {
     let mut watched = WatchedDatabase::create(1, 1).await;

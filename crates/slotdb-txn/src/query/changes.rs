@@ -121,6 +121,10 @@ impl Snapshot {
                 }
             }
             (collector.page.position, collector.page.time) = (end.position, end.time);
+            // Thousands of watches may wait for each other's pages, each within its timeout.
+            if collector.change_count >= MAX_PAGE_ROWS / 10 {
+                break;
+            }
         }
         Ok(collector.page)
     }

@@ -84,6 +84,28 @@ impl Deployment {
     }
 }
 
+/// Each read of the command takes longer than a write, so it never finds the end of the log while the primary runs.
+#[test]
+fn promotion_ends_although_the_log_grows_faster_than_it_reads() {
+    for (mode, arguments, exit_code) in [("sync", &[][..], 0), ("async", &["--accept-loss", "--primary-stopped"], 1)] {
+        let (deployment, primary) = Deployment::start(None, mode);
+        let (store, address) = (&deployment.store, primary.addresses.clone());
+        let writer = store.runtime.spawn(async move {
+            let database = Database::connect([address]).await.unwrap();
+            while database.transaction().put("seats", 1, vec![1]).commit().await.is_ok() {}
+        });
+        let delay = Fault::new(FaultKind::Delay { delay_ms: 300 }).with_operation(slotdb_emulator::Operation::Get);
+        store.emulator.add_fault(delay.with_client("operator").with_key_substring("log/")).unwrap();
+        let mut command = store.create_command(MIRROR, &[&["promote"], arguments].concat());
+        let promotion = std::cell::RefCell::new(command.env("AWS_ACCESS_KEY_ID", "operator").spawn().unwrap());
+        wait_until("the primary has stopped, or the command has ended", || {
+            writer.is_finished() || promotion.borrow_mut().try_wait().unwrap().is_some()
+        });
+        store.emulator.clear_faults();
+        Output::from(promotion.into_inner().wait_with_output().unwrap()).expect_exit_code(exit_code);
+    }
+}
+
 #[test]
 fn promotion_seals_a_primary_that_reaches_no_witness_or_changes_nothing() {
     let (deployment, primary) = Deployment::start(None, "async");
