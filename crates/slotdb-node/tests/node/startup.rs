@@ -51,6 +51,7 @@ async fn a_damaged_slot_stops_the_node_and_is_named() {
     let name = ObjectName::Slot(SlotNumber(0));
     let condition = PutCondition::CreateOnly;
     let chunks = vec!["not a slot of any format".into()];
+    options.bucket.create_database_id().await.unwrap();
     options.bucket.try_execute(StoreRequest::Put { name, chunks, condition }).await.unwrap();
     let node = start_node(options).await.unwrap();
     let error = tokio::time::timeout(TIMEOUT, node.wait_stopped()).await.unwrap().unwrap_err();
