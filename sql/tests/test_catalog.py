@@ -78,6 +78,10 @@ def test_a_query_has_the_same_rows(fetch_rows, postgres, query):
         "SELECT format_type(1043, 14) FROM pg_class",
         "SELECT rolname FROM pg_roles",
         "SELECT count(*) FROM pg_type WHERE typtype = 'base'",
+        "SELECT count(*) FROM (SELECT typtype FROM pg_type) t (kind) WHERE kind = 'base'",
+        "SELECT count(*) FROM pg_am a (id, name, handler, kind) WHERE kind = 'index'",
+        "SELECT 1 WHERE 'base' IN (SELECT typtype FROM pg_type)",
+        "SELECT typtype FROM pg_type INTERSECT SELECT 'base'",
         "SELECT count(*) FROM pg_class c WHERE c.relkind IN ('view', 'r')",
         "SELECT CASE kind WHEN 'base' THEN 1 END FROM (SELECT coalesce(typtype, 'x') AS kind FROM pg_type) t",
         "SELECT array_agg(polname) FROM pg_policy",
@@ -88,12 +92,6 @@ def test_a_query_has_the_same_rows(fetch_rows, postgres, query):
 def test_a_value_that_is_not_known_is_refused(fetch_rows, query):
     with pytest.raises(errors.FeatureNotSupported):
         fetch_rows(query)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True)
-def test_known_issue_a_literal_beside_a_char_of_a_subquery_is_truncated(fetch_rows, postgres):
-    query = "SELECT count(*) FROM (SELECT typtype FROM pg_type WHERE typname = 'bool') t (kind) WHERE kind = 'base'"
-    assert fetch_rows(query) == postgres.execute(query).fetchall()
 
 
 def test_a_missing_relation_is_an_error(fetch_rows):

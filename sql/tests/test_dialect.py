@@ -107,7 +107,12 @@ ZEROS = "(SELECT id, round(price::float8) AS x FROM sales WHERE abs(price) < 1) 
         f"SELECT count(*), count(DISTINCT x) FROM {ZEROS} GROUP BY x",
         f"SELECT count(*) FROM {ZEROS} JOIN (SELECT 0::float8 AS x) u USING (x)",
         f"SELECT count(*) FROM {ZEROS} WHERE x IN (SELECT -0::float8)",
-        "SELECT count(*) FROM (SELECT 0::float8 INTERSECT SELECT -0::float8) t",
+        "SELECT 0::float8 INTERSECT SELECT -0::float8",
+        "SELECT -0::float8 UNION SELECT 1 ORDER BY 1",
+        f"SELECT x, max(DISTINCT x), count(*) FROM {ZEROS} WHERE id % 6 = 4 GROUP BY ROLLUP (x) ORDER BY x",
+        f"SELECT DISTINCT ON (x) x, id FROM {ZEROS} ORDER BY x, id",
+        f"SELECT DISTINCT ON (x) x FROM {ZEROS} ORDER BY x, id DESC",
+        f"SELECT greatest(x, 0), least(NULL, 1, x, -x), least(x, -1), least(NULL::float8) FROM {ZEROS} ORDER BY id",
     ],
 )
 def test_a_negative_zero_keeps_its_sign_and_equals_zero(connection, postgres, query):
@@ -118,11 +123,6 @@ def test_a_float_is_sent_as_the_same_text(connection, postgres):
     for text in ["-0", "20", "0.0001", "-0.00001234", "123456789012345", "1e15", "1.5e300"]:
         query = f"SELECT '{text}'::float8".encode()
         assert connection.pgconn.exec_(query).get_value(0, 0) == postgres.pgconn.exec_(query).get_value(0, 0)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True)
-def test_known_issue_a_group_key_keeps_the_sign_of_zero(connection, postgres):
-    assert compare_query(connection, postgres, "SELECT DISTINCT -0::float8")
 
 
 @pytest.mark.parametrize(

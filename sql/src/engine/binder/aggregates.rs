@@ -32,16 +32,19 @@ impl Binder<'_> {
     pub(super) fn bind_aggregate(&self, mut call: AggregateFunction, scope: &Scope<'_>) -> Result<Expr> {
         let parameters = &mut call.params;
         parameters.args = self.bind_aggregated(call.func.name(), std::mem::take(&mut parameters.args), scope)?;
-        if parameters.distinct {
-            self.check_key(parameters.args[0].clone(), scope)?;
-            parameters.args[0] = self.make_comparable(std::mem::take(&mut parameters.args[0]), scope)?;
-        }
         check_list_length("the ORDER BY of an aggregate", parameters.order_by.len(), MAX_COLUMN_COUNT)?;
         self.bind_sort_keys(&mut parameters.order_by, scope)?;
-        if parameters.distinct && parameters.order_by.iter().any(|key| key.expr != parameters.args[0]) {
-            return Err(
-                ErrorKind::Planning.with_message("an aggregate with DISTINCT can be ordered only by its argument")
-            );
+        if parameters.distinct {
+            self.check_key(parameters.args[0].clone(), scope)?;
+            let distinct_key = self.make_comparable(parameters.args[0].clone(), scope)?;
+            if parameters.order_by.iter().any(|key| key.expr != distinct_key) {
+                return Err(
+                    ErrorKind::Planning.with_message("an aggregate with DISTINCT can be ordered only by its argument")
+                );
+            }
+            if call.func.name() == "count" {
+                parameters.args[0] = distinct_key;
+            }
         }
         if call.func.name() != "string_agg" {
             parameters.order_by.clear();

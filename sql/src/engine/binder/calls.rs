@@ -59,13 +59,7 @@ impl Binder<'_> {
             }
             ("coalesce", [_, ..]) => self.bind_coalesce(arguments, scope),
             ("nullif", [_, _]) => self.bind_nullif(arguments, scope),
-            ("greatest" | "least", [_, ..]) => {
-                let arguments = self.unify(arguments, name, scope)?;
-                self.check_key(arguments[0].clone(), scope)?;
-                let arguments =
-                    arguments.into_iter().map(|operand| self.count_text(operand, scope)).collect::<Result<_>>()?;
-                Ok(if name == "least" { least(arguments) } else { greatest(arguments) })
-            }
+            ("greatest" | "least", [_, ..]) => self.bind_extreme(name, arguments, scope),
             // It writes a boolean as t or f.
             ("concat", [_, ..]) if !types.contains(&Some(SqlType::Boolean)) && types.len() <= 100 => {
                 arguments.into_iter().try_fold(create_text(""), |text, argument| {
@@ -88,6 +82,26 @@ impl Binder<'_> {
             }
             _ => self.call_overload(name, arguments, scope),
         }
+    }
+
+    fn bind_extreme(&self, name: &str, arguments: Vec<Expr>, scope: &Scope<'_>) -> Result<Expr> {
+        let arguments = self.unify(arguments, name, scope)?;
+        self.check_key(arguments[0].clone(), scope)?;
+        let operands =
+            arguments.iter().map(|operand| self.count_text(operand.clone(), scope)).collect::<Result<_>>()?;
+        let extreme = if name == "least" { least(operands) } else { greatest(operands) };
+        if scope.get_type(&arguments[0])? != Some(SqlType::Float) {
+            return Ok(extreme);
+        }
+        // Of the equal floats -0 and 0, PostgreSQL returns the first.
+        let compare_zero = |operand, operator| self.compare(self.copy_operand(operand)?, operator, lit(0.0), scope);
+        let (mut conditions, mut results) = (vec![compare_zero(&extreme, Operator::NotEq)?], vec![extreme.clone()]);
+        for operand in &arguments {
+            conditions.push(compare_zero(operand, Operator::Eq)?);
+            results.push(self.copy_operand(operand)?);
+        }
+        results.push(lit(ScalarValue::Float64(None)));
+        Ok(create_case(conditions, results))
     }
 
     fn bind_coalesce(&self, arguments: Vec<Expr>, scope: &Scope<'_>) -> Result<Expr> {

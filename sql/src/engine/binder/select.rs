@@ -14,7 +14,7 @@ use super::tables::{Relation, list_identifiers};
 use super::{Binder, MAX_COLUMN_COUNT, Scope, Selection, check_list_length};
 use crate::engine::operators::{create_filter, has_all_columns, remove_duplicates};
 use crate::error::{ErrorKind, Result};
-use crate::functions::refuse;
+use crate::functions::{SqlType, refuse};
 
 impl Binder<'_> {
     pub(super) fn bind_select(
@@ -158,9 +158,11 @@ impl Binder<'_> {
         // The first of tied rows is chosen.
         order.push(append_row_ids(&mut input, &self.names)?.sort(true, false));
         let mut calls = Vec::new();
-        for value in
-            remove_duplicates(outputs.to_vec()).into_iter().filter(|value| !keys.contains(value) && !is_literal(value))
-        {
+        for value in remove_duplicates(outputs.to_vec()).into_iter().filter(|value| !is_literal(value)) {
+            // The floats -0 and 0 are one key.
+            if keys.contains(&value) && (Scope { schema: input.schema() }).get_type(&value)? != Some(SqlType::Float) {
+                continue;
+            }
             let column = self.names.create_column("first");
             outputs.iter_mut().filter(|output| **output == value).for_each(|output| *output = column.clone().into());
             calls.push(first_value(value, order.clone()).alias(column.name));

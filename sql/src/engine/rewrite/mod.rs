@@ -6,6 +6,7 @@ mod columns;
 mod constants;
 mod filters;
 mod first_rows;
+mod float_keys;
 mod terms;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -19,7 +20,8 @@ use crate::error::Result;
 pub fn rewrite_plan(plan: LogicalPlan, names: &ColumnNames) -> Result<LogicalPlan> {
     let outputs = plan.schema().columns();
     let plan = columns::select_columns(filters::push_terms(plan, Vec::new(), names)?, outputs)?;
-    let plan = terms::guard_operands(first_rows::pack_first_rows(plan, names)?)?;
+    let plan = float_keys::restore_zero_signs(first_rows::pack_first_rows(plan, names)?, names)?;
+    let plan = terms::guard_operands(plan)?;
     declare_nullable(constants::hide_large_constants(plan)?)
 }
 

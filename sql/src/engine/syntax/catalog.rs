@@ -71,10 +71,7 @@ pub fn find_catalog_tokens(tokens: impl Iterator<Item = Token>) -> Option<Vec<To
 pub fn rewrite_catalog_statement(statement: &mut Statement) -> Result<()> {
     match VisitMut::visit(statement, &mut CatalogRewriter).break_value().or_else(|| find_refused_form(statement)) {
         Some(form) => refuse(format!("{form:.60} is not supported in a statement on pg_catalog or information_schema")),
-        None => {
-            check_char_operands(statement);
-            Ok(())
-        }
+        None => check_char_operands(statement),
     }
 }
 

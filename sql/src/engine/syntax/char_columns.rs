@@ -1,17 +1,19 @@
 //! The catalog's columns of the type `"char"` are text here. PostgreSQL truncates a literal beside one to its first
-//! byte, so a longer literal or parameter is refused.
+//! byte, so a longer literal or parameter is refused. So are the forms through which such a column is not followed.
 
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Select, SelectItem, Statement, Value, Visit, Visitor,
-    visit_expressions_mut,
+    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Select, SelectItem, SetExpr, Statement, TableAlias,
+    TableFactor, Value, Visit, Visitor, visit_expressions_mut,
 };
 
 use super::catalog::{fill_template, split_call};
 use super::expressions::is_comparison;
 use super::remove_parentheses;
+use crate::error::Result;
+use crate::functions::refuse;
 
 /// Those of the tables that have rows.
 const CHAR_COLUMNS: [&str; 16] = [
@@ -33,12 +35,16 @@ const CHAR_COLUMNS: [&str; 16] = [
     "typtype",
 ];
 
-pub fn check_char_operands(statement: &mut Statement) {
+pub fn check_char_operands(statement: &mut Statement) -> Result<()> {
     let mut names = CharNames(CHAR_COLUMNS.map(str::to_owned).into());
-    let _ = Visit::visit(statement, &mut names);
+    if let ControlFlow::Break(form) = Visit::visit(statement, &mut names) {
+        return refuse(format!("{form} is not supported with * or a \"char\" column of the catalog; cast it to text"));
+    }
     let _ = visit_expressions_mut(statement, |expression| {
+        let has_char_members =
+            matches!(expression, Expr::InSubquery { subquery, .. } if names.has_char(&subquery.body));
         for operands in list_unified_operands(expression) {
-            if operands.iter().any(|operand| names.is_char(operand)) {
+            if has_char_members || operands.iter().any(|operand| names.is_char(operand)) {
                 for operand in operands.into_iter().filter(|operand| is_untyped(operand)) {
                     *operand = fill_template("pg_catalog.check_char($1)", &[operand]);
                 }
@@ -46,6 +52,7 @@ pub fn check_char_operands(statement: &mut Statement) {
         }
         ControlFlow::<()>::Continue(())
     });
+    Ok(())
 }
 
 fn is_untyped(operand: &Expr) -> bool {
@@ -61,6 +68,7 @@ fn list_unified_operands(expression: &mut Expr) -> Vec<Vec<&mut Expr>> {
         Expr::BinaryOp { left, op, right } if is_comparison(op) => vec![vec![left, right]],
         Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right) => vec![vec![left, right]],
         Expr::Between { expr, low, high, .. } => vec![vec![expr, low, high]],
+        Expr::InSubquery { expr, .. } => vec![vec![expr]],
         Expr::InList { expr, list, .. } => vec![list.iter_mut().chain([&mut **expr]).collect()],
         Expr::Case { operand, conditions, else_result, .. } => {
             let (mut tests, mut results): (Vec<_>, Vec<_>) =
@@ -97,26 +105,65 @@ impl CharNames {
                 let mut results = conditions.iter().map(|branch| &branch.result).chain(else_result.as_deref());
                 results.any(|result| self.is_char(result))
             }
-            Expr::Subquery(query) => match query.body.as_select().and_then(|select| select.projection.first()) {
-                Some(SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) => self.is_char(expr),
-                _ => false,
-            },
+            Expr::Subquery(query) => self.has_char(&query.body),
             operand => split_call(operand).is_some_and(|(name, arguments)| {
                 returns_argument(&name) && arguments.into_iter().any(|argument| self.is_char(argument))
             }),
         }
     }
+
+    /// Whether an output of `body` can be a `"char"`.
+    fn has_char(&self, body: &SetExpr) -> bool {
+        match body {
+            SetExpr::Select(select) => select.projection.iter().any(|item| match item {
+                SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => self.is_char(expr),
+                _ => true,
+            }),
+            SetExpr::Query(query) => self.has_char(&query.body),
+            SetExpr::SetOperation { left, right, .. } => self.has_char(left) || self.has_char(right),
+            SetExpr::Values(values) => values.rows.iter().flat_map(|row| row.iter()).any(|value| self.is_char(value)),
+            _ => false,
+        }
+    }
+
+    /// `query` is `None` for a table.
+    fn check_alias(&self, alias: &TableAlias, query: Option<&Query>) -> ControlFlow<&'static str> {
+        if !alias.columns.is_empty() && query.is_none_or(|query| self.has_char(&query.body)) {
+            return ControlFlow::Break("a list of column names");
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 impl Visitor for CharNames {
-    type Break = ();
+    /// The form that is refused.
+    type Break = &'static str;
 
-    fn post_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+    fn post_visit_query(&mut self, query: &Query) -> ControlFlow<&'static str> {
+        if matches!(*query.body, SetExpr::SetOperation { .. } | SetExpr::Values(_)) && self.has_char(&query.body) {
+            return ControlFlow::Break("VALUES, UNION, INTERSECT or EXCEPT");
+        }
+        let mut tables = query.with.iter().flat_map(|with| &with.cte_tables);
+        tables.try_for_each(|table| self.check_alias(&table.alias, Some(&table.query)))
+    }
+
+    fn post_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<&'static str> {
+        match table {
+            TableFactor::Table { alias: Some(alias), args: None, .. } => self.check_alias(alias, None),
+            TableFactor::Derived { alias: Some(alias), subquery, .. } => self.check_alias(alias, Some(subquery)),
+            _ => ControlFlow::Continue(()),
+        }
+    }
+
+    fn post_visit_select(&mut self, select: &Select) -> ControlFlow<&'static str> {
         for item in &select.projection {
-            if let SelectItem::ExprWithAlias { expr, alias } = item
-                && self.is_char(expr)
-            {
-                self.0.insert(alias.value.clone());
+            match item {
+                SelectItem::ExprWithAlias { expr, alias } if self.is_char(expr) => self.0.extend([alias.value.clone()]),
+                // The default names of the expressions that can be a "char".
+                SelectItem::UnnamedExpr(expr) if self.is_char(expr) => {
+                    self.0.extend(["case", "coalesce", "nullif"].map(str::to_owned));
+                }
+                _ => {}
             }
         }
         ControlFlow::Continue(())
