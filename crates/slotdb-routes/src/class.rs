@@ -151,7 +151,7 @@ impl ClassState {
             // If both routes are alike, these two shares have a joint probability below 1 in 10,000.
             && self.direct.iter_bad_samples(2 * RECENT_COUNT, typical).count() >= 2 * RECENT_COUNT * 3 / 4
             && peer.samples.len() >= 2 * RECENT_COUNT
-            && peer.iter_bad_samples(usize::MAX, typical).count() <= peer.samples.len() / 8
+            && peer.all_samples.iter().filter(|sample| sample.is_bad(typical)).count() <= peer.all_samples.len() / 8
             || is_planted(PlantedBug::DegradeWithoutComparison)
         {
             detour.degraded_until = now + DEGRADATION_DELAY * 6;

@@ -28,12 +28,22 @@ impl Sample {
 pub(crate) struct History {
     /// In reverse order of their ends.
     pub samples: VecDeque<Sample>,
+    /// Also with the failed repeats of requests that had failed on another route. A route that gets mostly repeats has
+    /// only successes in `samples`, whatever its share of failures.
+    pub all_samples: VecDeque<Sample>,
     /// The median of the latest answered attempts.
     pub typical: Option<Duration>,
 }
 
 impl History {
+    /// Adds `sample` only to `all_samples`.
+    pub fn record_attempt(&mut self, sample: Sample) {
+        self.all_samples.push_front(sample);
+        self.all_samples.truncate(SAMPLE_CAPACITY);
+    }
+
     pub fn record_sample(&mut self, sample: Sample) {
+        self.record_attempt(sample);
         self.samples.push_front(sample);
         self.samples.truncate(SAMPLE_CAPACITY);
         if sample.latency.is_some() {

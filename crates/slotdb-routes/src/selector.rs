@@ -225,6 +225,11 @@ impl RouteSelector {
                 if outcome != Outcome::Rejected && *first_route == attempt.route {
                     open.attempts.retain(|other| other.id != attempt.id);
                     self.record_sample(now, request, attempt, None);
+                } else if outcome != Outcome::Rejected
+                    && let Route::Peer(address) = &attempt.route
+                    && let Some(peer) = self.get_class(request).peers.get_mut(address)
+                {
+                    peer.record_attempt(Sample { started_at: attempt.started_at, latency: None });
                 }
                 // A store that limits the writes of a key throttles all the nodes that compete for it.
                 let is_refused = matches!(outcome, Outcome::Rejected | Outcome::Throttled);

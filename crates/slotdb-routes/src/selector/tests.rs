@@ -1,3 +1,6 @@
+use std::cell::Cell;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use slotdb_format::store_proxy::{BucketId, ProxyOperation, ProxyRequest};
 
 use super::*;
@@ -11,7 +14,7 @@ fn create_selector() -> RouteSelector {
 }
 
 /// Runs a GET of slot `number` as the router does, and returns the number of repeats.
-fn run_read(selector: &mut RouteSelector, now: Instant, number: u64, get_outcome: fn(&Route) -> Outcome) -> usize {
+fn run_read(selector: &mut RouteSelector, now: Instant, number: u64, get_outcome: impl Fn(&Route) -> Outcome) -> usize {
     let operation = ProxyOperation::Get { path: format!("log/{number}"), range: None };
     let request = RequestInfo::new(&ProxyRequest { bucket_id: BucketId::Regional, is_bulk: false, operation });
     let (mut next_attempt, mut used_routes) = (Some(selector.start_attempt(now, &request)), Vec::new());
@@ -32,6 +35,34 @@ fn failure_on_every_route_counts_only_against_the_first() {
     let mut selector = create_selector();
     assert_eq!(run_read(&mut selector, Instant(0), 0, |_| Outcome::Failed), 2);
     assert!(selector.classes.values().all(|class| class.peers.is_empty()));
+}
+
+/// Whether 300 reads, one in each second, make a node with one peer degraded. Their caller repeats each until it is answered.
+/// `is_lost` decides about an attempt by its route and a random bit.
+fn is_degraded_by_losses(seed: u64, is_lost: fn(&Route, bool) -> bool) -> bool {
+    let (mut selector, attempt_count, is_answered) =
+        (RouteSelector::default(), Cell::new(seed << 32), Cell::new(false));
+    selector.set_peers(Instant(0), ["a"].into_iter());
+    let get_outcome = |route: &Route| {
+        attempt_count.update(|count| count + 1);
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(attempt_count.get());
+        is_answered.set(!is_lost(route, hash % 2 == 0));
+        if is_answered.get() { Outcome::Answered } else { Outcome::Failed }
+    };
+    (0..300).any(|number| {
+        let now = Instant(number * 1_000_000);
+        while !is_answered.take() {
+            run_read(&mut selector, now, number, get_outcome);
+        }
+        selector.get_access(now + LATENCY).is_degraded
+    })
+}
+
+#[test]
+fn losses_degrade_a_node_only_if_its_peers_have_fewer() {
+    let count_degraded = |is_lost| (0..200).filter(|seed| is_degraded_by_losses(*seed, is_lost)).count();
+    assert_eq!(count_degraded(|route, _| *route == Route::Direct), 200);
+    assert_eq!(count_degraded(|_, is_drawn| is_drawn), 0);
 }
 
 /// Only one request is repeated, as the oldest slot of a full window is.
