@@ -16,7 +16,7 @@
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
 
 These tests can fail: [`.ci/upgrade`](starved-upgrade-refuses-old-clients.md), [`.ci/stores`](azurite-accepts-no-connections.md) and the audits on a machine without free CPU time.
-`fault_of_every_node_deposes_nobody...` fails 2 of the seeds 100 to 599 at the commit below: in 218 and 307 a fault of all nodes causes one takeover. They are not traced. None exceeds the budget of repeats.
+`overlapping_faults_stall...` fails 2 of the seeds 0 to 599: 216 and 555 stall for 3.66 and 4.05 s, with three faults at once. No fix was tried.
 
 ## Seeds that fail
 
@@ -26,6 +26,6 @@ A seed replays only on its own commit. The others that were listed here are fixe
 |---|---|---|
 | 400051766 | `f3f047cd` | Tables have 400 bytes, the node may run one merge at a time, and a checkpoint waits at the limit of 8 runs. It still advances after 25 s |
 | 300025290 | `0e60345a` | A single node with a cache of 8 kB decides about 15 entries a second, behind GETs of tables, so one client's resolves take over 15 s |
-| 301006111 | `eb902370` | A merge is sent to a node that then loses power, and is not repeated for 16 s |
+| 301006111 | `eb902370` | A merge is sent to a node that then loses power and restarts between two checks. An earlier merge took 7.7 s, apparently across the checkpointer's pause, so the repeat is due after 23 s. By reading, a real request connection would close after 2 s, which the simulation does not model for a loss of power |
 | 300025262, 150012733 | `0e60345a`, `8f719b24` | A job, or a read of a table, waits for a peer across a blocked path. By reading, `13380387` ends such a request after 2 s; that was not replayed |
 | 172003206, 140023346, 150000336 | `51c6ba89` with `a4c89aca`; see [the stalls](stalls-of-ten-seeds.md); before `5efcd057` | Not replayed. The first two resemble the slow scans and merges of tiny tables |
