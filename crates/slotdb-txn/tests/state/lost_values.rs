@@ -264,13 +264,15 @@ fn a_watch_omits_a_recovery_and_shows_its_value_as_the_next_previous_row() {
 /// A recovery has no index entries, so a build that has read the marker must not take it for a later write of the row.
 #[test]
 fn an_index_build_beside_a_recovery_fails_or_has_the_row() {
-    for step_count in 0..4 {
+    for uncommitted_step_count in [0, 1000] {
         let mut database = create_marked_database(false);
         let (_, recovery) = create_recovery(&database);
-        database.commit(write_rows((4..1000).map(|key| put_seat(key, &create_text(key)))));
+        // The entry that creates the index covers only the first rows.
+        database.commit(write_rows((-996..0).map(|key| put_seat(key, &create_text(key)))));
         database.commit(create_index("seats", "n", false));
-        (0..step_count).for_each(|_| database.run_background_step());
         database.submit(recovery);
+        // These steps precede its commit.
+        (0..uncommitted_step_count).for_each(|_| database.run_background_step());
         database.finish_background_work();
         match scan_all_pages(&database.state.get_snapshot(), create_scan("seats", Some("n"), KeyRange::all()), &[]) {
             Ok(rows) => assert_eq!(rows.len(), 999),
