@@ -6,6 +6,6 @@ Found by a tester, a model, on release 0.5.0.
 
 **Cause.** `__iter__` and `items` ran outside `call_python`, so `pthread_exit` unwound through the module. An iterable of keys or ranges ran outside it too, though no test made that abort.
 
-**Fix.** They run within `call_python`, as `list(value)`. Other hooks, such as `__repr__` for an error message or `__index__`, still run outside it.
+**Fix.** They run within `call_python`, as `list(value)`. [A later fix](python-exit-aborts-in-conversion.md) covers the other special methods.
 
 **Test.** Three more cases of `test_a_process_exits_normally_while_a_daemon_thread_is_in_a_call`, of which the two subclasses aborted before.

@@ -11,10 +11,11 @@ use slotdb::{
     Timestamp, Value,
 };
 
-use crate::calls::collect_items;
+use crate::calls::{Sequence, call_python, collect_items, format_representation};
 use crate::encoder::{convert_to_text, encode_json};
 use crate::errors::{create_input_error, get_type_name};
-use crate::objects::get_decimal_class;
+use crate::imports::get_imports;
+use crate::objects::is_decimal;
 
 /// A tuple of parts, or one part.
 pub fn parse_key(key: &Bound<'_, PyAny>) -> PyResult<Key> {
@@ -52,7 +53,7 @@ fn parse_key_part(part: &Bound<'_, PyAny>) -> PyResult<KeyPart> {
 fn parse_bound_part(part: &Bound<'_, PyAny>) -> PyResult<KeyPart> {
     let is_other_number = (part.is_instance_of::<PyInt>() && part.extract::<i64>().is_err())
         || part.is_instance_of::<PyFloat>()
-        || part.is_instance(get_decimal_class(part.py())?)?;
+        || is_decimal(part)?;
     if !is_other_number {
         return parse_key_part(part);
     }
@@ -76,9 +77,17 @@ pub fn parse_value(value: &Bound<'_, PyAny>) -> PyResult<Value> {
 }
 
 /// Refuses a `bool`, which Python would convert to 0 or 1. `expected` describes `T`.
-fn parse_number<'py, T: FromPyObjectOwned<'py>>(name: &str, expected: &str, value: &Bound<'py, PyAny>) -> PyResult<T> {
+/// `convert` is the Python function that gives a built-in number for an object of another type.
+fn parse_number<'py, T: FromPyObjectOwned<'py>>(
+    name: &str,
+    expected: &str,
+    value: &Bound<'py, PyAny>,
+    convert: &Py<PyAny>,
+) -> PyResult<T> {
     let py = value.py();
-    match value.extract::<T>().map_err(Into::<PyErr>::into) {
+    let is_built_in = value.is_exact_instance_of::<PyInt>() || value.is_exact_instance_of::<PyFloat>();
+    let number = if is_built_in { Ok(value.clone()) } else { call_python(convert.bind(py), (value,)) };
+    match number.and_then(|number| number.extract::<T>().map_err(Into::into)) {
         Ok(number) if !value.is_instance_of::<PyBool>() => Ok(number),
         // `__index__` and `__float__` can be Python code, in which a signal handler can raise.
         Err(error)
@@ -94,8 +103,8 @@ fn parse_number<'py, T: FromPyObjectOwned<'py>>(name: &str, expected: &str, valu
 }
 
 fn create_argument_error(name: &str, expected: &str, value: &Bound<'_, PyAny>) -> PyErr {
-    let representation = match value.repr() {
-        Ok(text) => text.to_string(),
+    let representation = match format_representation(value) {
+        Ok(text) => text,
         // An `int` with too many digits has none.
         Err(error) if error.is_instance_of::<PyValueError>(value.py()) => String::new(),
         Err(error) => return error,
@@ -104,35 +113,21 @@ fn create_argument_error(name: &str, expected: &str, value: &Bound<'_, PyAny>) -
 }
 
 pub fn parse_signed(name: &str, value: &Bound<'_, PyAny>) -> PyResult<i64> {
-    parse_number(name, "a signed 64-bit integer", value)
+    parse_number(name, "a signed 64-bit integer", value, &get_imports(value.py())?.convert_to_integer)
 }
 
 pub fn parse_unsigned<T: TryFrom<u64>>(name: &str, value: &Bound<'_, PyAny>) -> PyResult<T> {
-    let integer: u64 = parse_number(name, "an unsigned 64-bit integer", value)?;
+    let convert = &get_imports(value.py())?.convert_to_integer;
+    let integer: u64 = parse_number(name, "an unsigned 64-bit integer", value, convert)?;
     integer.try_into().map_err(|_| create_argument_error(name, &format!("below 2**{}", 8 * size_of::<T>()), value))
 }
 
 /// A positive number of seconds gives a positive duration.
 pub fn parse_duration(name: &str, value: &Bound<'_, PyAny>) -> PyResult<Duration> {
     const EXPECTED: &str = "a finite, non-negative number of seconds";
-    if has_non_real_dtype(value)? {
-        return Err(create_argument_error(name, EXPECTED, value));
-    }
-    let seconds: f64 = parse_number(name, EXPECTED, value)?;
+    let seconds: f64 = parse_number(name, EXPECTED, value, &get_imports(value.py())?.convert_to_float)?;
     let duration = Duration::try_from_secs_f64(seconds).map_err(|_| create_argument_error(name, EXPECTED, value))?;
     Ok(duration.max(Duration::from_nanos((seconds > 0.0).into())))
-}
-
-/// Whether `value` has a NumPy type other than an integer or a float. `float` of a `timedelta64` discards its unit.
-fn has_non_real_dtype(value: &Bound<'_, PyAny>) -> PyResult<bool> {
-    if !value.is_instance_of::<PyInt>()
-        && !value.is_instance_of::<PyFloat>()
-        && let Some(dtype) = value.getattr_opt("dtype")?
-        && let Some(kind) = dtype.getattr_opt("kind")?
-    {
-        return Ok(!matches!(kind.str()?.to_str()?, "i" | "u" | "f"));
-    }
-    Ok(false)
 }
 
 pub fn parse_optional_duration(name: &str, seconds: Option<&Bound<'_, PyAny>>) -> PyResult<Option<Duration>> {
@@ -200,11 +195,11 @@ pub fn parse_bounds(range: &Bound<'_, PyAny>) -> PyResult<[Option<Key>; 3]> {
     Ok([prefix, start, end])
 }
 
-/// `options` is a `ScanOptions` dictionary. The range is the intersection of `prefix`, `start` and `end`.
 pub fn parse_fields(paths: &Bound<'_, PyAny>) -> PyResult<Vec<String>> {
-    paths.extract().map_err(|_| create_argument_error("fields", "a list of str", paths))
+    paths.extract().map(|Sequence(paths)| paths).map_err(|_| create_argument_error("fields", "a list of str", paths))
 }
 
+/// `options` is a `ScanOptions` dictionary. The range is the intersection of `prefix`, `start` and `end`.
 pub fn parse_scan(table: &str, options: &Bound<'_, PyDict>) -> PyResult<Scan> {
     let (mut prefix, mut start, mut end) = (None, None, None);
     let (mut index, mut is_reverse, mut limit) = (None::<String>, false, usize::MAX);
@@ -241,7 +236,7 @@ pub fn parse_scan(table: &str, options: &Bound<'_, PyDict>) -> PyResult<Scan> {
 
 /// `None` is an error, because it would return more rows.
 fn parse_filters(filters: &Bound<'_, PyAny>) -> PyResult<Vec<FieldFilter>> {
-    let triples: Vec<(String, String, Bound<'_, PyAny>)> = filters
+    let Sequence(triples): Sequence<(String, String, Bound<'_, PyAny>)> = filters
         .extract()
         .map_err(|_| create_argument_error("where", "a list of (path, operator, operand) tuples", filters))?;
     let create_filter = |(path, operator, operand): (String, String, _)| {

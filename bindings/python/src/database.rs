@@ -11,6 +11,7 @@ use crate::arguments::{
     parse_consistency, parse_duration, parse_fields, parse_key, parse_keys, parse_optional_duration, parse_route,
     parse_scan, parse_unsigned, parse_value,
 };
+use crate::calls::Sequence;
 use crate::errors::{convert_error, create_input_error};
 use crate::objects::FractionType;
 use crate::operation::Operation;
@@ -26,9 +27,9 @@ impl Database {
     #[expect(clippy::too_many_arguments, reason = "they are keyword arguments")]
     fn new(
         py: Python<'_>,
-        addresses: Vec<String>,
+        addresses: Sequence<String>,
         token: Option<String>,
-        ca_certificate_pem: Option<Vec<u8>>,
+        ca_certificate_pem: Option<&[u8]>,
         tls_server_name: Option<String>,
         database_id: Option<&str>,
         discover_nodes: bool,
@@ -39,13 +40,13 @@ impl Database {
         let options = ConnectOptions {
             database_id,
             token,
-            ca_certificate_pem,
+            ca_certificate_pem: ca_certificate_pem.map(Vec::from),
             tls_server_name,
             discover_nodes,
             application_name,
             ..ConnectOptions::default()
         };
-        slotdb::Database::connect_lazily(addresses, options)
+        slotdb::Database::connect_lazily(addresses.0, options)
             .map(|database| Self(database, FractionType::default()))
             .map_err(|error| convert_error(py, error))
     }
@@ -220,18 +221,18 @@ impl Database {
         &self,
         table: String,
         name: &str,
-        paths: Vec<String>,
+        paths: Sequence<String>,
         unique: bool,
-        include: Vec<String>,
+        include: Sequence<String>,
     ) -> Operation {
-        let index = IndexDefinition::new(name, paths).include(include);
+        let index = IndexDefinition::new(name, paths.0).include(include.0);
         let index = if unique { index.unique() } else { index };
         self.create_operation(|database| async move { database.create_index(&table, index).await })
     }
 
-    fn set_schema(&self, table: String, fields: Vec<(String, String)>) -> Operation {
+    fn set_schema(&self, table: String, fields: Sequence<(String, String)>) -> Operation {
         self.create_operation(|database| async move {
-            let fields = fields.iter().map(|(path, type_text)| slotdb::DeclaredField::parse(path, type_text));
+            let fields = fields.0.iter().map(|(path, type_text)| slotdb::DeclaredField::parse(path, type_text));
             database.set_schema(&table, fields.collect::<Result<Vec<_>, _>>()?).await
         })
     }
@@ -239,11 +240,11 @@ impl Database {
     fn open_subscription(
         &self,
         name: String,
-        tables: Vec<String>,
+        tables: Sequence<String>,
         start: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<Operation> {
         let start = start.map(|start| parse_unsigned("start", start).map(Position)).transpose()?;
-        Ok(self.create_operation(|database| async move { database.open_subscription(&name, tables, start).await }))
+        Ok(self.create_operation(|database| async move { database.open_subscription(&name, tables.0, start).await }))
     }
 
     fn acknowledge_subscription(&self, name: String, position: &Bound<'_, PyAny>) -> PyResult<Operation> {

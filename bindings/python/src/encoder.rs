@@ -10,10 +10,10 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple, PyType};
 use slotdb::limits::MAX_JSON_DEPTH;
 
-use crate::calls::{call_python, collect_items};
+use crate::calls::{call_python, collect_items, format_representation};
 use crate::errors::{create_input_error, get_type_name};
 use crate::imports::get_imports;
-use crate::objects::get_decimal_class;
+use crate::objects::{get_decimal_class, is_decimal};
 
 /// Within this range, neither Python nor `serde_json` writes a float with an exponent.
 const POSITIONAL_FLOATS: std::ops::Range<f64> = 1e-4..1e15;
@@ -49,9 +49,14 @@ fn create_refusal(reason: impl ToString) -> Box<Refusal> {
     Box::new(Refusal::Invalid { path: String::new(), reason: reason.to_string() })
 }
 
-fn prepend_subscript(mut refusal: Box<Refusal>, subscript: impl std::fmt::Debug) -> Box<Refusal> {
+fn prepend_subscript(mut refusal: Box<Refusal>, format_subscript: impl FnOnce() -> PyResult<String>) -> Box<Refusal> {
     if let Refusal::Invalid { path, .. } = &mut *refusal {
-        path.insert_str(0, &format!("[{subscript:?}]"));
+        match format_subscript() {
+            Ok(subscript) => path.insert_str(0, &format!("[{subscript}]")),
+            // An `int` with too many digits has no representation.
+            Err(error) if Python::attach(|py| error.is_instance_of::<PyValueError>(py)) => path.insert_str(0, "[...]"),
+            Err(error) => return error.into(),
+        }
     }
     refusal
 }
@@ -145,7 +150,7 @@ fn try_convert_to_text(value: &Any<'_>) -> Result<Option<String>, Box<Refusal>> 
 /// Refuses any type but `Decimal` and those of [`convert_to_text`].
 fn append_other(text: &mut Vec<u8>, value: &Any<'_>) -> EncodeResult {
     let class = get_decimal_class(value.py())?;
-    if !value.is_instance(class)? {
+    if !is_decimal(value)? {
         if let Some(string) = try_convert_to_text(value)? {
             return serde_json::to_writer(text, &string).map_err(create_refusal);
         }
@@ -158,7 +163,8 @@ fn append_other(text: &mut Vec<u8>, value: &Any<'_>) -> EncodeResult {
         return Err(create_refusal(format!("the type {type_name} has no JSON form{advice}")));
     }
     if !class.call_method1("is_finite", (value,))?.is_truthy()? {
-        return Err(create_refusal(format!("the Decimal {value} is not a JSON number")));
+        let name = class.call_method1("__str__", (value,))?;
+        return Err(create_refusal(format!("the Decimal {name} is not a JSON number")));
     }
     append_formatted(text, class, "__str__", value)
 }
@@ -180,7 +186,8 @@ fn append_array<'py>(text: &mut Vec<u8>, elements: impl Iterator<Item = Any<'py>
         if index > 0 {
             text.push(b',');
         }
-        append_value(text, &element, depth + 1).map_err(|refusal| prepend_subscript(refusal, index))?;
+        append_value(text, &element, depth + 1)
+            .map_err(|refusal| prepend_subscript(refusal, || Ok(index.to_string())))?;
     }
     text.push(b']');
     Ok(())
@@ -199,7 +206,8 @@ fn append_dict(text: &mut Vec<u8>, dict: &Bound<'_, PyDict>, depth: usize) -> En
 
 /// A subclass, such as `OrderedDict`, defines its items and their order.
 fn list_items<'py>(dict: &Bound<'py, PyDict>) -> Result<Vec<(Any<'py>, Any<'py>)>, Box<Refusal>> {
-    Ok(collect_items(&call_python(&dict.getattr("items")?, ())?)?.extract()?)
+    let items = call_python(get_imports(dict.py())?.call_items.bind(dict.py()), (dict,))?;
+    Ok(collect_items(&items)?.extract()?)
 }
 
 fn append_members<'py>(
@@ -217,7 +225,7 @@ fn append_members<'py>(
                 text.push(b':');
                 append_value(text, &value, depth + 1)
             })
-            .map_err(|refusal| prepend_subscript(refusal, &key))?;
+            .map_err(|refusal| prepend_subscript(refusal, || format_representation(&key)))?;
     }
     text.push(b'}');
     Ok(())
@@ -244,7 +252,7 @@ fn reject_colliding_keys(dict: &Bound<'_, PyDict>) -> EncodeResult {
         if let Some(name) = names.replace(name) {
             let (type_name, name) = (get_type_name(&key), String::from_utf8_lossy(&name));
             let reason = format!("this {type_name} key and an earlier key have the same JSON name, {name}");
-            return Err(prepend_subscript(create_refusal(reason), &key));
+            return Err(prepend_subscript(create_refusal(reason), || format_representation(&key)));
         }
     }
     Ok(())

@@ -89,3 +89,8 @@ fn parse_int<'py>(py: Python<'py>, text: &Bound<'py, PyString>) -> PyResult<Boun
 pub fn get_decimal_class(py: Python<'_>) -> PyResult<&Bound<'_, PyType>> {
     Ok(get_imports(py)?.decimal_class.bind(py))
 }
+
+/// Unlike `isinstance`, it does not read `value.__class__`, which can be Python code.
+pub fn is_decimal(value: &Bound<'_, PyAny>) -> PyResult<bool> {
+    value.get_type().is_subclass(get_decimal_class(value.py())?)
+}

@@ -12,6 +12,7 @@ use crate::arguments::{
     parse_bounds, parse_comparison, parse_key, parse_keys, parse_optional_duration, parse_ranges, parse_scan,
     parse_signed, parse_unsigned, parse_value,
 };
+use crate::calls::Sequence;
 use crate::encoder::encode_json;
 use crate::errors::{convert_error, create_input_error};
 use crate::objects::FractionType;
@@ -108,7 +109,13 @@ impl TransactionBuilder {
         self.apply_step(key, |builder, key| builder.delete(table, key))
     }
 
-    fn update(&self, table: &str, key: &Any<'_>, fields: Vec<(String, Any<'_>)>, removed: Vec<String>) -> PyResult<()> {
+    fn update(
+        &self,
+        table: &str,
+        key: &Any<'_>,
+        fields: Sequence<(String, Any<'_>)>,
+        removed: Sequence<String>,
+    ) -> PyResult<()> {
         let updates = parse_updates(fields, removed)?;
         self.apply_step(key, |builder, key| builder.add_mutation(table, key, MutationKind::Update(updates)))
     }
@@ -192,7 +199,13 @@ impl ReadWriteTransaction {
         self.0.replace(table, parse_key(key)?, parse_value(value)?).map_err(|error| convert_error(py, error))
     }
 
-    fn update(&self, table: &str, key: &Any<'_>, fields: Vec<(String, Any<'_>)>, removed: Vec<String>) -> PyResult<()> {
+    fn update(
+        &self,
+        table: &str,
+        key: &Any<'_>,
+        fields: Sequence<(String, Any<'_>)>,
+        removed: Sequence<String>,
+    ) -> PyResult<()> {
         let result = self.0.update(table, parse_key(key)?, parse_updates(fields, removed)?);
         result.map_err(|error| convert_error(key.py(), error))
     }
@@ -246,11 +259,11 @@ fn parse_increment(
     Ok((parse_signed("delta", delta)?, parse_bound("floor", floor)?, parse_bound("ceiling", ceiling)?))
 }
 
-fn parse_updates(fields: Vec<(String, Any<'_>)>, removed: Vec<String>) -> PyResult<Vec<FieldUpdate>> {
-    let texts = fields.into_iter().map(|(path, value)| {
+fn parse_updates(fields: Sequence<(String, Any<'_>)>, removed: Sequence<String>) -> PyResult<Vec<FieldUpdate>> {
+    let texts = fields.0.into_iter().map(|(path, value)| {
         let text = encode_json(format_args!("fields[{path:?}]"), &value)?;
         Ok((path, text.into()))
     });
-    slotdb::create_field_updates(texts.collect::<PyResult<Vec<_>>>()?, removed)
+    slotdb::create_field_updates(texts.collect::<PyResult<Vec<_>>>()?, removed.0)
         .map_err(|error| create_input_error(error.0))
 }
