@@ -119,7 +119,7 @@ async fn delete_batch(
                 Err(error) => first_error = first_error.or(Some(BucketError::from(error))),
             }
         }
-        // The error of a single key has no status. It counts once, since the object may be locked.
+        // An error that is no throttling counts once, since the object may be locked.
         deletion.record_response(first_error.as_ref().is_some_and(|error| is_first_attempt || error.is_throttled()));
         is_first_attempt = false;
         let Some(error) = first_error else { return Ok(()) };

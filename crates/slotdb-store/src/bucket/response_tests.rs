@@ -148,6 +148,42 @@ async fn bulk_delete_succeeds_only_with_a_result_for_each_key() {
 }
 
 #[tokio::test]
+async fn slow_down_in_a_response_with_status_200_is_throttling() {
+    for (code, is_throttled) in [("SlowDown", true), ("InternalError", false)] {
+        let fields = format!("<Code>{code}</Code><Message>text</Message>");
+        let key_results = format!("<Deleted><Key>db/a</Key></Deleted><Error><Key>db/b</Key>{fields}</Error>");
+        for (kind, body) in [
+            (RequestKind::BulkDelete, format!("<Error>{fields}</Error>")),
+            (RequestKind::BulkDelete, format!("<DeleteResult>{key_results}</DeleteResult>")),
+            (RequestKind::List, format!("<Error>{fields}</Error>")),
+        ] {
+            let server = TestServer::start_with_response(200, "", &body).await;
+            let error = send_request(&server.open_bucket("s3"), kind).await.unwrap_err();
+            assert_eq!((error.is_transient(), error.is_throttled()), (true, is_throttled), "{kind:?}: {error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn status_of_one_key_of_a_batch_can_be_throttling_or_a_denial() {
+    for scheme in ["gs", "az"] {
+        for (status, is_transient, is_throttled) in
+            [(429, true, true), (503, true, true), (500, true, false), (403, false, false)]
+        {
+            let create_result = |index: usize| {
+                let id = if scheme == "gs" { format!("<response-x+{index}>") } else { index.to_string() };
+                format!("--b\r\nContent-ID: {id}\r\n\r\nHTTP/1.1 {status} Error\r\n\r\n\r\n")
+            };
+            let body = String::from_iter((0..2).map(create_result)) + "--b--\r\n";
+            let headers = "content-type: multipart/mixed; boundary=b\r\n";
+            let server = TestServer::start_with_response(200, headers, &body).await;
+            let error = send_request(&server.open_bucket(scheme), RequestKind::BulkDelete).await.unwrap_err();
+            assert_eq!((error.is_transient(), error.is_throttled()), (is_transient, is_throttled), "{scheme}: {error}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn put_to_google_and_azure_has_its_md5_and_is_repeated_after_a_mismatch() {
     for (scheme, code) in [("gs", "BadDigest"), ("az", "Md5Mismatch")] {
         let server = TestServer::start_with_response(400, "", &format!("<Error><Code>{code}</Code></Error>")).await;

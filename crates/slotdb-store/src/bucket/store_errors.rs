@@ -7,6 +7,7 @@ use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, RetryError};
 
 use super::responses::find_element_text;
+use super::success::UnexpectedSuccess;
 
 /// With status 400, these report an upload that the store has not received whole, and so has not verified.
 pub(super) const INCOMPLETE_UPLOAD_CODES: [&str; 2] = ["RequestTimeout", "IncompleteBody"];
@@ -14,9 +15,6 @@ pub(super) const INCOMPLETE_UPLOAD_CODES: [&str; 2] = ["RequestTimeout", "Incomp
 /// With status 400, stores report an upload that was damaged in transit.
 pub(super) const DAMAGED_UPLOAD_CODES: [&str; 4] =
     ["BadDigest", "XAmzContentSHA256Mismatch", "XAmzContentChecksumMismatch", "Md5Mismatch"];
-
-/// `object_store` reports the result of one key of a bulk delete only as text. These endings are denials.
-const DENIED_KEY_SUFFIXES: [&str; 3] = ["(code: AccessDenied)", "(code: 401)", "(code: 403)"];
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -38,15 +36,32 @@ pub(super) fn is_transient(error: &Error) -> bool {
         None => {
             let is_invalid =
                 find_source::<HttpError>(error).map(HttpError::kind) == Some(HttpErrorKind::InvalidRequest);
-            let is_denied = || DENIED_KEY_SUFFIXES.iter().any(|suffix| error.to_string().ends_with(suffix));
-            matches!(error, Error::Generic { .. }) && !is_invalid && !is_denied()
+            matches!(error, Error::Generic { .. }) && !is_invalid && !matches!(find_key_status(error), Some(401 | 403))
         }
     }
 }
 
 pub(super) fn is_throttled(error: &Error) -> bool {
-    matches!(find_status(error), Some(429 | 503))
+    matches!(find_status(error).or_else(|| find_key_status(error)), Some(429 | 503))
         || matches!(error, Error::Generic { source, .. } if source.is::<ThrottledAtPeer>())
+        // S3 can throttle a bulk delete after it has sent status 200.
+        || find_source::<UnexpectedSuccess>(error).is_some_and(|response| response.code.as_deref() == Some("SlowDown"))
+}
+
+/// The status of one key of a bulk delete, which `object_store` reports only as text.
+fn find_key_status(error: &Error) -> Option<u16> {
+    let Error::Generic { source, .. } = error else { return None };
+    let text = source.to_string();
+    let code = match text.strip_prefix("Bulk delete failed for ") {
+        // Google Cloud Storage has "PATH: STATUS MESSAGE".
+        Some(result) => result.split_once(": ")?.1.split(' ').next()?,
+        None => text.rsplit_once("(code: ")?.1.strip_suffix(')')?,
+    };
+    match code {
+        "AccessDenied" => Some(403),
+        "SlowDown" => Some(503),
+        status => status.parse().ok(),
+    }
 }
 
 pub(super) fn find_status(error: &Error) -> Option<u16> {

@@ -16,9 +16,11 @@ const BATCH_PART_MARKER: &str = "\ncontent-id:";
 
 #[derive(Debug, thiserror::Error)]
 #[error("the response with status {status} is not the store's answer to the request: {reason}")]
-struct UnexpectedSuccess {
+pub(super) struct UnexpectedSuccess {
     status: u16,
     reason: String,
+    /// The error code in the body.
+    pub code: Option<String>,
 }
 
 /// What a successful response must be.
@@ -64,11 +66,12 @@ impl ExpectedResponse {
     /// The error is transient, and leaves the outcome of a write unknown.
     pub async fn check_response(self, response: HttpResponse) -> Result<HttpResponse, HttpError> {
         let status = response.status().as_u16();
-        let create_error = |reason| HttpError::new(HttpErrorKind::Decode, UnexpectedSuccess { status, reason });
+        let create_error =
+            |reason, code| HttpError::new(HttpErrorKind::Decode, UnexpectedSuccess { status, reason, code });
         if !response.status().is_success() || matches!(self, Self::Credentials) {
             return Ok(response);
         }
-        self.check_head(&response).map_err(|reason| create_error(reason.to_owned()))?;
+        self.check_head(&response).map_err(|reason| create_error(reason.to_owned(), None))?;
         if matches!(self, Self::Object { .. }) {
             return Ok(response);
         }
@@ -76,8 +79,8 @@ impl ExpectedResponse {
         let bytes = body.bytes().await?;
         let text = String::from_utf8_lossy(&bytes);
         self.check_body(text.trim()).map_err(|reason| match find_element_text(&text, "Code") {
-            Some(code) => create_error(format!("{reason}, and it has the error code {code:?}")),
-            None => create_error(reason.to_owned()),
+            Some(code) => create_error(format!("{reason}, and it has the error code {code:?}"), Some(code.to_owned())),
+            None => create_error(reason.to_owned(), None),
         })?;
         Ok(HttpResponse::from_parts(parts, bytes.into()))
     }
