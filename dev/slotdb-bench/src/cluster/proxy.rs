@@ -51,7 +51,9 @@ impl Proxy {
         let address = listener.local_addr()?;
         let (blocking, receiver) = watch::channel(Blocking::None);
         let task = tokio::spawn(async move {
-            while let Ok((client, _)) = listener.accept().await {
+            let report_error = |error| eprintln!("the proxy for {target} cannot accept a connection: {error}");
+            loop {
+                let (client, _) = slotdb_net::accept_socket(&listener, report_error).await;
                 tokio::spawn(forward_connection(client, target, links.clone(), receiver.clone()));
             }
         });
@@ -158,4 +160,37 @@ async fn run_until_blocked<T>(
     }
     blocking.wait_for(|&blocking| blocking == Blocking::None).await.ok();
     Err(io::ErrorKind::ConnectionReset.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+    use super::*;
+
+    const CHILD_VARIABLE: &str = "SLOTDB_TEST_LIMITS_DESCRIPTORS";
+
+    /// It runs in a process of its own, since the limit of descriptors would fail other tests.
+    #[tokio::test]
+    async fn proxy_forwards_a_connection_after_a_lack_of_descriptors() {
+        if std::env::var_os(CHILD_VARIABLE).is_none() {
+            let mut command = Command::new(std::env::current_exe().unwrap());
+            let output =
+                command.args(["--exact", std::thread::current().name().unwrap()]).env(CHILD_VARIABLE, "1").output();
+            let text = String::from_utf8(output.unwrap().stdout).unwrap();
+            return assert!(text.contains(" 1 passed"), "{text}");
+        }
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let proxy = Proxy::start(server.local_addr().unwrap(), Links::None).await.unwrap();
+        let _waiting_client = std::net::TcpStream::connect(proxy.get_address()).unwrap();
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
+        // The runtime has one thread, so the proxy tries to accept only now.
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        setrlimit(Resource::Nofile, limit).unwrap();
+        TcpStream::connect(proxy.get_address()).await.expect("the proxy still listens");
+        server.accept().await.unwrap();
+    }
 }
