@@ -168,6 +168,7 @@ impl Database {
 
     /// Gives up the history before `position`, or before now, and returns that position. The values that were deleted or
     /// overwritten up to it are erased once [`RetentionStatus::erased_position`] has reached it.
+    /// With a `position`, the text of an idempotency key that expired after it can stay; only `slotdb purge` reports that.
     /// It is invalid until an upgraded cluster has reached cluster version 5, and is refused while a mirror does not follow.
     /// It waits up to the timeout until every subscription has acknowledged its changes up to that position, and is
     /// invalid otherwise. It then moves the subscriptions there, and a failure after that is [`Error::OutcomeUnknown`].
