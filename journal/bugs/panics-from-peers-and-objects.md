@@ -21,7 +21,7 @@ The review had named durations, a decreasing batch time and malformed reserved v
 | A count of clients or followers, a counter of 2^64 - 1, the sizes and times of retained checkpoints | An overflow, in debug builds | Saturating arithmetic. An offset between two times is clamped |
 | A clock vote for a request in the future | An inverted range in `clamp` | It is ignored |
 | A heartbeat's next slot | A takeover queued a request for each slot below it | A guess over 65,536 slots past the known ones is ignored |
-| A resume slot of 2^64 - 1, a window of over 1,024, an inverted or huge byte range | An assertion, a slice or an allocation | They do not decode |
+| A resume slot of 2^64 - 1, a window of over 1,024, an inverted or huge byte range, a table that ends before its index | An assertion, a slice or an allocation | They do not decode |
 | A batch whose time decreases | An assertion in the state, at each start | The slot or archive is damaged, and a stream's batch is not applied |
 | A malformed key or value of a reserved keyspace | Its decoder, wherever it was used | `reserved_records` validates each batch as it is decoded, and each read of a table |
 

@@ -24,6 +24,7 @@ pub struct TableName {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableInfo {
     pub format: TableFormat,
+    #[serde(deserialize_with = "slotdb_format::codec::deserialize_offset")]
     pub byte_count: u64,
     pub first_key: StateKey,
     pub last_key: StateKey,
