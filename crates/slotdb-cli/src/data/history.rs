@@ -1,11 +1,14 @@
 //! `slotdb retention`, `slotdb purge` and `slotdb retire-writers`.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, ensure};
 use chrono::{DateTime, SecondsFormat};
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join_all, select};
+use futures::stream::FuturesUnordered;
 use indicatif::HumanBytes;
 use serde_json::json;
 use slotdb::model::Query;
@@ -84,9 +87,18 @@ pub async fn purge_history(
     let to_incomplete = |error: anyhow::Error| Incomplete::new(&error, &unfinished());
     crate::mirror::wait_for_mirror_erasure(&database, position).await.map_err(to_incomplete)?;
     // After an error, the wait for each node shows which of them has failed.
-    while is_erased(&database, position).await.is_ok_and(|is_erased| !is_erased) {
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
+    let wait_for_current_node = async {
+        while database.get_retention().await.is_ok_and(|status| status.erased_position < position) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    };
+    // The node of `database` may be one that never confirms.
+    let wait_for_any_given_node = async {
+        let waits = connection.nodes.iter().map(|address| wait_for_node(address, options.clone(), position));
+        let mut waits = FuturesUnordered::from_iter(waits);
+        while let Some(Ok(Erasure::NodeAbsent(_))) = waits.next().await {}
+    };
+    select(pin!(wait_for_current_node), pin!(wait_for_any_given_node)).await;
     let addresses = list_nodes(&database, connection).await.map_err(|error| to_incomplete(error.into()))?;
     let results = join_all(addresses.iter().map(|address| wait_for_node(address, options.clone(), position))).await;
     let mut absent_nodes = Vec::new();
@@ -115,13 +127,12 @@ pub async fn purge_history(
 
 /// Whether the node of `database` confirms the purge at `position`. Fails if it cannot clear its disk cache.
 async fn is_erased(database: &Database, position: Position) -> slotdb::Result<bool> {
-    let is_confirmed = async || Ok(database.get_retention().await?.erased_position >= position);
-    if is_confirmed().await? {
+    if database.get_retention().await?.erased_position >= position {
         return Ok(true);
     }
     match database.with_consistency(Consistency::Local).query(Query::KeyErasure { position }).await {
-        // The keys of an unfinished purge need not be hashed yet. A refusal may have moved the client to another node.
-        Ok(_) | Err(Error::InvalidInput(_)) => is_confirmed().await,
+        // The keys of an unfinished purge need not be hashed yet.
+        Ok(_) | Err(Error::InvalidInput(_)) => Ok(false),
         Err(error) => Err(error),
     }
 }
