@@ -92,6 +92,7 @@ impl Context {
             reads: ReadExecutor::new(
                 connection_runtimes.len(),
                 runtimes.read.metrics().num_workers(),
+                runtimes.spare_core_count,
                 options.bucket.clone(),
             ),
             clients: ClientRegistry::new(connection_runtimes),

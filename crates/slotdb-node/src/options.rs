@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use slotdb_cluster::NodeTuning;
 use slotdb_format::ids::DatabaseId;
+use slotdb_format::limits::MAX_WINDOW;
 use slotdb_store::{Bucket, StorageConfig, ZonalOptions};
 use tokio::runtime::Handle;
 
 use crate::{NodeError, Security, check_listen_address};
 
-const MAX_WINDOW: u32 = 1024;
 const MAX_CONNECTIONS: usize = 1 << 20;
 /// Google Cloud Storage allows about 1,000 writes a second to sequential names, and each slot is written and deleted.
 const GOOGLE_SLOT_INTERVAL: Duration = Duration::from_micros(2500);
@@ -54,6 +54,9 @@ pub struct Runtimes {
     pub connections: Vec<Handle>,
     /// Gets and scans, which would otherwise delay the verdicts queued behind them.
     pub read: Handle,
+    /// The cores that neither `connections` nor the other threads of a write need. So many threads of `read`, up to the
+    /// number of `connections`, also execute the reads of connections that send many.
+    pub spare_core_count: usize,
     /// Log requests and links to other nodes.
     pub commit: Handle,
     /// Checkpoints, garbage collection and freeing memory.
@@ -66,6 +69,7 @@ impl Runtimes {
             client: Handle::current(),
             connections: Vec::new(),
             read: Handle::current(),
+            spare_core_count: 0,
             commit: Handle::current(),
             background: Handle::current(),
         }

@@ -15,6 +15,8 @@ use super::signals::StopSignals;
 /// More threads than these only add wake-ups, because one thread sequences all requests.
 const MAX_DEFAULT_CONNECTION_THREADS: usize = 4;
 const MAX_DEFAULT_THREADS: usize = 6;
+/// The cores for the threads that a write passes after that of its connection.
+const WRITE_PATH_CORE_COUNT: usize = 2;
 const MAX_COMMIT_THREADS: usize = 3;
 const BACKGROUND_THREADS: usize = 2;
 
@@ -39,6 +41,7 @@ pub fn run_nodes<F: Future<Output = anyhow::Result<(Vec<NodeHandle>, Vec<HttpSer
         connections: connections.context("cannot start the slotdb-client threads")?,
         client: client.handle().clone(),
         read: read.handle().clone(),
+        spare_core_count: core_count.saturating_sub(connection_thread_count + WRITE_PATH_CORE_COUNT),
         commit: commit.handle().clone(),
         background: background.handle().clone(),
     };
@@ -66,7 +69,8 @@ pub fn run_nodes<F: Future<Output = anyhow::Result<(Vec<NodeHandle>, Vec<HttpSer
         }
         Ok(())
     });
-    [client, read, commit, background].into_iter().for_each(Runtime::shutdown_background);
+    // They end with the process. A task that polls a timer of a runtime that has shut down would panic.
+    std::mem::forget([client, read, commit, background]);
     result
 }
 

@@ -1,6 +1,7 @@
 //! The reads of a connection that sends many, or that already waits for the node's permits, wait here. Such connections
 //! take turns, and their thread serves all its ready sockets between two turns. So writes, pings and the reads of other
-//! connections wait for one turn, and the turns get only the time that is left.
+//! connections wait for one turn, and the turns get only the time that is left. Writes alone can leave none, so
+//! a node with spare cores gives further turns on its read threads.
 //!
 //! While many connections wait, each client is told how often to send, so that the excess waits there. That interval
 //! follows from the length of the queue alone, and so ends with it. See `journal/read-turns.md`.
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use slotdb_format::wire::{RateLimits, Refusal};
+use slotdb_lsm::yield_once;
 
 use super::read_dispatcher::{ReadDispatcher, ReceivedRead};
 use crate::budget::Reservation;
@@ -58,15 +60,23 @@ pub(super) struct ReadTurns {
 struct WaitingReads {
     reads: VecDeque<ReceivedRead>,
     reservation: Reservation,
-    has_task: bool,
+    /// For each [`TurnRuntime`].
+    has_task: [bool; 2],
     /// Of the connection's task, while that does not read its socket.
     blocked_waker: Option<Waker>,
+}
+
+/// Where a connection's turns run.
+#[derive(Clone, Copy, PartialEq)]
+enum TurnRuntime {
+    Connection,
+    Read,
 }
 
 impl ReadTurns {
     pub fn new(dispatcher: Arc<ReadDispatcher>) -> Self {
         let reservation = Reservation::new(dispatcher.context.clients.read_budget.clone());
-        let queue = WaitingReads { reads: VecDeque::new(), reservation, has_task: false, blocked_waker: None };
+        let queue = WaitingReads { reads: VecDeque::new(), reservation, has_task: [false; 2], blocked_waker: None };
         let read_queue = dispatcher.output.lock().get_read_queue();
         let context = &dispatcher.context;
         let thread = context.reads.thread_turns[context.clients.get_shard_index(dispatcher.connection_id)].clone();
@@ -133,15 +143,19 @@ impl ReadTurns {
                 .iter()
                 .for_each(|read| self.dispatcher.refuse_read(read.request_id, Refusal::Overloaded.into()));
         }
+        self.thread.waiting_count.fetch_add(usize::from(queue.reads.is_empty()), Relaxed);
         queue.reads.extend(received);
-        if !std::mem::replace(&mut queue.has_task, true) {
-            self.thread.waiting_count.fetch_add(1, Relaxed);
-            tokio::spawn(run_turns(
-                self.dispatcher.clone(),
-                self.read_queue.clone(),
-                self.thread.clone(),
-                self.queue.clone(),
-            ));
+        let context = &self.dispatcher.context;
+        let runtime_count = 1 + usize::from(context.runtimes.spare_core_count > 0);
+        for runtime in [TurnRuntime::Connection, TurnRuntime::Read].into_iter().take(runtime_count) {
+            if !std::mem::replace(&mut queue.has_task[runtime as usize], true) {
+                let (dispatcher, read_queue) = (self.dispatcher.clone(), self.read_queue.clone());
+                let turns = run_turns(runtime, dispatcher, read_queue, self.thread.clone(), self.queue.clone());
+                match runtime {
+                    TurnRuntime::Connection => tokio::spawn(turns),
+                    TurnRuntime::Read => context.runtimes.read.spawn(turns),
+                };
+            }
         }
         let read_interval = compute_read_interval(self.thread.waiting_count.load(Relaxed), queue.reads.len());
         drop(queue);
@@ -176,33 +190,59 @@ impl ReadTurns {
 }
 
 impl WaitingReads {
-    fn take_read(&mut self) -> Option<ReceivedRead> {
+    fn take_read(&mut self, thread: &ThreadTurns) -> Option<ReceivedRead> {
         let read = self.reads.pop_front()?;
+        if self.reads.is_empty() {
+            self.reads = VecDeque::new();
+            thread.waiting_count.fetch_sub(1, Relaxed);
+        }
         self.reservation.resize(self.reservation.get_size_bytes() - get_waiting_bytes(&read));
         Some(read)
     }
+
+    /// Returns whether the task on `runtime` must end.
+    fn end_task_if_empty(&mut self, runtime: TurnRuntime) -> bool {
+        self.has_task[runtime as usize] = !self.reads.is_empty();
+        self.reads.is_empty()
+    }
 }
 
-/// Ends when `queue` is empty, or the connection has closed.
+/// Ends when `queue` is empty. It discards the reads of a connection that has closed.
 async fn run_turns(
+    runtime: TurnRuntime,
     dispatcher: Arc<ReadDispatcher>,
     read_queue: Arc<ReadQueue>,
     thread: Arc<ThreadTurns>,
     queue: Arc<Mutex<WaitingReads>>,
 ) {
-    loop {
+    let turns = match runtime {
+        TurnRuntime::Connection => &thread.turn,
+        TurnRuntime::Read => &dispatcher.context.reads.spare_turns,
+    };
+    while !queue.lock().end_task_if_empty(runtime) {
+        if runtime == TurnRuntime::Read {
+            // A task that yielded with its permit would leave the spare core idle.
+            yield_once().await;
+        }
         read_queue.wait_for_node_permits().await;
-        let _turn = thread.turn.acquire().await;
-        // Unlike a plain wake-up, this also lets the runtime poll the sockets first.
-        tokio::task::yield_now().await;
+        let _turn = turns.acquire().await;
+        // The other runtime may have started the reads.
+        if queue.lock().reads.is_empty() {
+            continue;
+        }
+        if runtime == TurnRuntime::Connection {
+            // Unlike a plain wake-up, this also lets the runtime poll the sockets first.
+            tokio::task::yield_now().await;
+        }
         if dispatcher.output.lock().is_failed() {
-            break;
+            while queue.lock().take_read(&thread).is_some() {}
+            continue;
         }
         let (started_at, mut events) = (Instant::now(), Vec::new());
-        loop {
-            let Some(read) = queue.lock().take_read() else { break };
+        while !read_queue.is_waiting_for_node() {
+            let Some(read) = queue.lock().take_read(&thread) else { break };
             dispatcher.start_read(read, FirstPoll::InTurn, true, &mut events);
-            if started_at.elapsed() >= TURN_DURATION || read_queue.is_waiting_for_node() {
+            if started_at.elapsed() >= TURN_DURATION {
                 break;
             }
         }
@@ -214,17 +254,11 @@ async fn run_turns(
         output.set_read_interval(read_interval);
         output.flush();
         drop(output);
-        if !read_interval.is_zero() {
+        if !read_interval.is_zero() && runtime == TurnRuntime::Connection {
             yield_core();
         }
-        let mut queue = queue.lock();
-        queue.blocked_waker.take().into_iter().for_each(Waker::wake);
-        if queue.reads.is_empty() {
-            (queue.reads, queue.has_task) = (VecDeque::new(), false);
-            break;
-        }
+        queue.lock().blocked_waker.take().into_iter().for_each(Waker::wake);
     }
-    thread.waiting_count.fetch_sub(1, Relaxed);
 }
 
 /// Lets the other threads of a write's path run, which would each wait for the end of this thread's time slice. It then

@@ -35,12 +35,14 @@ pub struct ReadExecutor {
     /// One for each shard of the connections.
     pub inline_budgets: Box<[InlineBudget]>,
     pub thread_turns: Box<[Arc<ThreadTurns>]>,
+    /// The turns that connections take on the read threads. See [`crate::Runtimes::spare_core_count`].
+    pub spare_turns: Semaphore,
     /// Reads that the node's thread has not seen.
     pub view_read_count: AtomicU64,
 }
 
 impl ReadExecutor {
-    pub fn new(client_thread_count: usize, read_thread_count: usize, bucket: Bucket) -> Self {
+    pub fn new(client_thread_count: usize, read_thread_count: usize, spare_core_count: usize, bucket: Bucket) -> Self {
         let permits = FairPermits::new(MAX_EXECUTING_READS, Box::new(move || bucket.get_background_share()));
         Self {
             view: RwLock::new(None),
@@ -48,6 +50,7 @@ impl ReadExecutor {
             history_permits: Semaphore::new(MAX_EXECUTING_HISTORY_READS),
             inline_budgets: (0..client_thread_count).map(|_| InlineBudget::default()).collect(),
             thread_turns: (0..client_thread_count).map(|_| Arc::default()).collect(),
+            spare_turns: Semaphore::new(spare_core_count.min(client_thread_count)),
             view_read_count: AtomicU64::new(0),
         }
     }

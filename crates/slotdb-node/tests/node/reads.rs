@@ -17,12 +17,12 @@ const HEAVY_PERMIT_COUNT: u64 = 1536;
 /// A node whose rows are only in a checkpoint, and which caches none of them.
 /// One test at a time has the result, since the held GETs of each take thousands of the process's file descriptors.
 async fn start_uncached_node(emulator: &Emulator) -> ([NodeHandle; 1], MutexGuard<'static, ()>) {
-    start_uncached_node_with_staleness(emulator, create_options(emulator).tuning.max_staleness).await
+    start_uncached_node_with_options(emulator, create_options(emulator)).await
 }
 
-async fn start_uncached_node_with_staleness(
+async fn start_uncached_node_with_options(
     emulator: &Emulator,
-    max_staleness: Duration,
+    mut node_options: NodeOptions,
 ) -> ([NodeHandle; 1], MutexGuard<'static, ()>) {
     static DESCRIPTOR_LOCK: Mutex<()> = Mutex::const_new(());
     let guard = DESCRIPTOR_LOCK.lock().await;
@@ -38,11 +38,9 @@ async fn start_uncached_node_with_staleness(
     .await;
     nodes[0].shutdown().await.unwrap();
 
-    let mut options = create_options(emulator);
     // No block fits, so every scan needs a GET.
-    options.storage.cache_bytes = 2;
-    options.tuning.max_staleness = max_staleness;
-    ([start_node(options).await.unwrap()], guard)
+    node_options.storage.cache_bytes = 2;
+    ([start_node(node_options).await.unwrap()], guard)
 }
 
 fn block_table_reads(emulator: &Emulator) {

@@ -4,6 +4,9 @@ use slotdb_format::ids::{Position, RequestId};
 use slotdb_format::model::{Query, ReadRequest, ReadTimeouts};
 use slotdb_format::wire::{ClientRequest, ClientResponse, RateLimits, Refusal, RequestError};
 use slotdb_net::Connection;
+use slotdb_node::Runtimes;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
 
 use super::*;
 use crate::limits::{create_insert, is_committed, open_connection};
@@ -80,28 +83,75 @@ impl Reader {
     }
 }
 
+/// On a busy machine too, the view answers every `local` read.
+fn create_view_options(emulator: &Emulator) -> NodeOptions {
+    let mut options = create_options(emulator);
+    options.tuning.max_staleness = TIMEOUT;
+    options
+}
+
+/// Returns 100 connections with 32 reads each, of which about half wait for a turn.
+async fn hold_heavy_permits(emulator: &Emulator, node: &NodeHandle) -> Vec<Reader> {
+    let get_started_count = async || node.get_status().await.unwrap().read_count;
+    let initial_count = get_started_count().await;
+    let mut scrapers = Vec::new();
+    for _ in 0..100 {
+        scrapers.push(Reader::connect(node).await);
+    }
+    block_table_reads(emulator);
+    for scraper in &mut scrapers {
+        scraper.send_reads(32, TIMEOUT).await;
+    }
+    wait_until("the permits are held", async || get_started_count().await >= initial_count + HEAVY_PERMIT_COUNT).await;
+    scrapers
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn spare_core_executes_waiting_reads_while_their_connection_thread_has_no_time() {
+    let (emulator, runtime) = (start_emulator(), Builder::new_current_thread().enable_all().build().unwrap());
+    let (connection_runtime, (_stop_sender, stop_receiver)) = (runtime.handle().clone(), oneshot::channel::<()>());
+    std::thread::spawn(move || runtime.block_on(stop_receiver));
+    let runtimes = Runtimes {
+        client: Handle::current(),
+        connections: vec![connection_runtime.clone()],
+        read: Handle::current(),
+        spare_core_count: 1,
+        commit: Handle::current(),
+        background: Handle::current(),
+    };
+    let options = NodeOptions { runtimes: Some(runtimes), ..create_view_options(&emulator) };
+    let (nodes, _guard) = start_uncached_node_with_options(&emulator, options).await;
+    connect_client(&nodes).await.get(TABLE, 7).await.unwrap();
+    let mut scrapers = hold_heavy_permits(&emulator, &nodes[0]).await;
+
+    let (blocked_sender, blocked_receiver) = oneshot::channel();
+    let (_resume_sender, resume_receiver) = std::sync::mpsc::channel::<()>();
+    connection_runtime.spawn(async move {
+        blocked_sender.send(()).unwrap();
+        resume_receiver.recv()
+    });
+    blocked_receiver.await.unwrap();
+    emulator.clear_faults();
+    for scraper in &mut scrapers {
+        scraper.receive_reads().await;
+        assert_eq!(scraper.answered_count, 32);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn waiting_reads_are_limited_let_a_write_pass_and_do_not_start_after_their_timeout() {
     let (emulator, short_timeout) = (start_emulator(), Duration::from_millis(100));
-    // On a busy machine too, the view answers every `local` read.
-    let (nodes, _guard) = start_uncached_node_with_staleness(&emulator, TIMEOUT).await;
+    let (nodes, _guard) = start_uncached_node_with_options(&emulator, create_view_options(&emulator)).await;
     let database = connect_client(&nodes).await.with_route(Route::Log);
     assert!(database.insert(TABLE, -1, vec![1]).await.unwrap().is_accepted());
     let get_started_count = async || nodes[0].get_status().await.unwrap().read_count;
     let initial_count = get_started_count().await;
-    block_table_reads(&emulator);
-    let mut scrapers = Vec::new();
-    for _ in 0..100 {
-        let mut scraper = Reader::connect(&nodes[0]).await;
-        scraper.send_reads(32, TIMEOUT).await;
-        scrapers.push(scraper);
-    }
-    wait_until("the permits are held", async || get_started_count().await >= initial_count + HEAVY_PERMIT_COUNT).await;
+    let mut scrapers = hold_heavy_permits(&emulator, &nodes[0]).await;
 
     let mut reader = Reader::connect(&nodes[0]).await;
     reader.send_reads(32, TIMEOUT).await;
     reader.send_reads(1000, short_timeout).await;
-    // On a busy machine the node may evict its clients, which disconnects a writer that has not subscribed.
+    // A node whose log has stalled for 2 s, as on a busy machine, disconnects a writer that has not subscribed.
     reader.connection.writer.queue_message(&ClientRequest::Subscribe { is_movable: false }).unwrap();
     assert!(is_committed(&reader.send_request(&create_insert(1 << 20, 8)).await));
     assert!(!reader.rate_limits.read_interval.is_zero());
