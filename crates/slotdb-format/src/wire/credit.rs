@@ -40,6 +40,11 @@ impl SizeClass {
         Self(excess_bits.div_ceil(2).min(Self::COUNT as u32 - 1) as u8)
     }
 
+    /// Only a write of the last class can cost more.
+    pub fn get_max_cost(self) -> usize {
+        MAX_BASE_CLASS_COST << (2 * self.0)
+    }
+
     pub fn get_index(self) -> usize {
         self.0.into()
     }

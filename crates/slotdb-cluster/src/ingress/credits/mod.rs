@@ -355,7 +355,7 @@ impl Account {
             totals.cost += cost;
         }
         usage.flow_costs.add_submission(*sent_cost, cost);
-        usage.windows.get_window(accounted.charge.get_flow_index()).sent_cost += cost;
+        usage.windows.update_flow_cost(accounted.charge, *sent_cost, *sent_cost + cost);
         *sent_cost += cost;
         accounted.has_credit = true;
     }
@@ -370,7 +370,7 @@ impl Account {
         }
         let (cost, sent_cost) = (charge.get_cost(), &mut self.sent_costs[charge.get_flow_index()]);
         *sent_cost -= cost;
-        usage.windows.get_window(charge.get_flow_index()).sent_cost -= cost;
+        usage.windows.update_flow_cost(charge, *sent_cost + cost, *sent_cost);
         for totals in usage.iter_totals(charge) {
             totals.flow_count -= usize::from(*sent_cost == 0);
             totals.cost -= cost;

@@ -30,6 +30,8 @@ struct Model {
     committing: VecDeque<Vec<AccountedUsage>>,
     /// A client refuses a further order.
     max_backlog_count: usize,
+    /// Otherwise the bottleneck is a thread or the link of the node, whose queue the leader cannot measure.
+    is_leader_bottleneck: bool,
     offered_count: usize,
     control: CreditControl,
     now: Instant,
@@ -45,6 +47,7 @@ impl Model {
             bottleneck: VecDeque::new(),
             committing: vec![Vec::new(); COMMIT_LATENCY_MS].into(),
             max_backlog_count,
+            is_leader_bottleneck: true,
             offered_count: 0,
             control: CreditControl::new(Instant(0), MAX_CREDIT_LIMIT),
             now: Instant(0),
@@ -71,8 +74,9 @@ impl Model {
             client.backlog_count = (client.backlog_count + 1).min(self.max_backlog_count);
             self.send_backlog(self.offered_count % CLIENT_COUNT);
         }
+        let leader_queue_length = if self.is_leader_bottleneck { self.bottleneck.len() } else { 0 };
         let sample = LoadSample {
-            queue_delay: Duration::from_millis((self.bottleneck.len() / CAPACITY) as u64),
+            queue_delay: Duration::from_millis((leader_queue_length / CAPACITY) as u64),
             link_delay: Duration::ZERO,
             put_latency: Duration::from_millis(COMMIT_LATENCY_MS as u64),
             is_memory_low: false,
@@ -139,6 +143,16 @@ fn check_overload_and_recovery(max_backlog_count: usize) {
 #[test]
 fn overload_from_thousands_of_connections_keeps_the_bottleneck_busy_and_short_and_leaves_no_backlog() {
     check_overload_and_recovery(2);
+}
+
+/// A hold waits behind that queue. The bound is that of a queue at the leader.
+#[test]
+#[should_panic(expected = "the node has a queue of")]
+fn known_issue_overload_of_a_node_that_the_leader_cannot_measure_keeps_its_queue_short() {
+    let mut model = Model { is_leader_bottleneck: false, ..Model::new(2) };
+    model.run_load(CAPACITY * 2, 1000);
+    let (_, longest_queue) = model.run_load(CAPACITY * 2, 2000);
+    assert!(longest_queue <= CAPACITY * COMMIT_LATENCY_MS * 3 / 2, "the node has a queue of {longest_queue} orders");
 }
 
 /// Clients send the oldest order first, and with the default timeout they keep those of the last 5 s.

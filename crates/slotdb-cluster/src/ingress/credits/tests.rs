@@ -87,6 +87,23 @@ fn connections_take_turns_at_a_full_window() {
 }
 
 #[test]
+fn unanswered_writes_of_one_connection_fill_no_window_when_the_limit_falls() {
+    for (value_bytes, is_urgent) in [(SMALL_BYTES, true), (SMALL_BYTES, false), (10_000, true), (LARGE_BYTES, true)] {
+        let mut scenario = Scenario { is_urgent, ..Scenario::new(MAX_CREDIT_LIMIT) };
+        let count = 2 * MIN_CLUSTER_COST / value_bytes;
+        assert_eq!(scenario.submit_writes(FLOODING, count, value_bytes), count);
+        scenario.credits.set_leader_limit(Some(1), 3);
+        assert_eq!(scenario.submit_writes(OTHER, 1, value_bytes), 1, "{value_bytes} bytes, is_urgent {is_urgent}");
+    }
+}
+
+#[test]
+fn small_urgent_write_waits_for_no_other_connection() {
+    let mut scenario = Scenario { is_urgent: true, ..Scenario::new(1) };
+    assert!((0..4000).all(|index| scenario.submit_writes(ConnectionId(index), 1, SMALL_BYTES) == 1));
+}
+
+#[test]
 fn client_is_refused_beyond_its_credit_and_what_it_may_have_had_in_transit() {
     for (connection_id, expected_count) in [(FLOODING, 1 + 1), (OTHER, 1 + INITIAL_CREDIT_LIMIT.div_ceil(LARGE_BYTES))]
     {

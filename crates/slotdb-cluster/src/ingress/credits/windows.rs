@@ -3,11 +3,14 @@
 //! A flow may always have one write unanswered, so with thousands of connections no limit of a flow bounds their sum.
 //! Flows of one kind therefore share a *window* of the credit limit times the number of connections. A write that finds
 //! it full waits in the node, before its values go to a segment, and keeps its flow's later writes in the client.
+//!
+//! The rest of a flow is bounded by its own limit, so a window counts each flow for one write at most. Otherwise a
+//! connection whose writes wait for loads would fill it for all. Small urgent writes, as holds are, have no window.
 
 use std::collections::VecDeque;
 
 use slotdb_format::ids::ConnectionId;
-use slotdb_format::wire::WriteCharge;
+use slotdb_format::wire::{SizeClass, WriteCharge};
 
 /// The bulk flows of this many size classes, up to 64 KiB, share the first window. With one for each, the rare larger
 /// orders, which no flow's limit keeps in their clients, would cross the link only to be refused.
@@ -17,7 +20,8 @@ const NOTICEABLE_DIVISOR: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Window {
-    pub sent_cost: usize,
+    /// See [`Windows::update_flow_cost`].
+    sent_cost: usize,
     /// The flows whose first waiting submission lacks only room here, with their indexes. They take turns.
     pub ready_flows: VecDeque<(ConnectionId, usize)>,
 }
@@ -34,6 +38,13 @@ pub(super) struct Windows {
 impl Windows {
     pub fn get_window(&mut self, flow_index: usize) -> &mut Window {
         &mut self.windows[get_window_index(flow_index)]
+    }
+
+    /// The sent cost of the flow of `charge` has changed from `previous_cost` to `cost`. It counts up to the highest cost of its size class.
+    pub fn update_flow_cost(&mut self, charge: WriteCharge, previous_cost: usize, cost: usize) {
+        let max_cost = SizeClass::from_cost(charge.get_cost()).get_max_cost();
+        let window = self.get_window(charge.get_flow_index());
+        window.sent_cost = window.sent_cost + cost.min(max_cost) - previous_cost.min(max_cost);
     }
 
     /// Whether a new submission of the flow passes no other, and has room.
@@ -59,6 +70,7 @@ impl Windows {
     fn has_room(&self, index: usize) -> bool {
         let size = match index {
             0 => self.shared_size,
+            1 => usize::MAX,
             _ if WriteCharge::is_urgent_flow(index) => self.urgent_size,
             _ => self.large_size,
         };
