@@ -4,7 +4,7 @@ use slotdb_emulator::{Fault, FaultKind};
 use slotdb_format::limits::MAX_VALUE_BYTES;
 use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError, WriteLimit};
 
-use super::limits::{create_insert, is_committed, open_connection, open_pinned_connection, read_response, read_result};
+use super::limits::{create_insert, is_committed, open_pinned_connection, read_result};
 use super::*;
 
 async fn wait_for_pending_count(node: &NodeHandle, expected: u64) {
@@ -90,26 +90,13 @@ async fn refusal_names_its_limit_and_work_ends_at_its_timeout_or_with_its_connec
 async fn follower_forwards_large_and_small_submissions_of_one_connection_whole() {
     let emulator = start_emulator();
     let nodes = start_nodes(&emulator, 2).await;
-    let database = connect_client(&nodes).await;
-    let mut connection = open_connection(&nodes[1 - wait_for_leader(&nodes).await]).await;
+    let follower_index = 1 - wait_for_leader(&nodes).await;
+    // A client obeys the credit limit, which the leader lowers on a busy machine.
+    let writer = connect_client(&nodes[follower_index..=follower_index]).await.with_route(slotdb::Route::Log);
     let value_sizes = [MAX_VALUE_BYTES, 8, 20_000, 300, 200_000].repeat(8);
-    let requests: Vec<ClientRequest> = (0..).zip(&value_sizes).map(|(key, size)| create_insert(key, *size)).collect();
-    requests.iter().for_each(|request| connection.writer.queue_message(request).unwrap());
-    connection.writer.flush().await.unwrap();
-    let mut committed_count = 0;
-    while committed_count < requests.len() {
-        match read_response(&mut connection).await.unwrap() {
-            // This connection ignores credit, and the node lowers its limit on a busy machine.
-            ClientResponse::SubmitFailed { intent_id, error: RequestError::Refused(Refusal::Overloaded) } => {
-                connection.writer.send_message(&requests[intent_id.sequence.0 as usize]).await.unwrap();
-            }
-            response => {
-                assert!(is_committed(&response), "{response:?}");
-                committed_count += 1;
-            }
-        }
-    }
-    let rows = database.scan(slotdb::Scan::new(TABLE, slotdb::KeyRange::all())).await.unwrap().rows;
+    let inserts = (0i64..).zip(&value_sizes).map(|(key, size_bytes)| writer.insert(TABLE, key, vec![7; *size_bytes]));
+    assert!(futures::future::try_join_all(inserts).await.unwrap().iter().all(|result| result.is_accepted()));
+    let rows = writer.scan(slotdb::Scan::new(TABLE, slotdb::KeyRange::all())).await.unwrap().rows;
     let expected = value_sizes.iter().map(|size_bytes| vec![7; *size_bytes]);
     assert!(rows.iter().map(|row| row.value.as_bytes()).eq(expected.collect::<Vec<_>>().iter()));
 }

@@ -8,13 +8,13 @@ use slotdb_checkpoint::{CheckpointBucket, SEGMENT_LOSS_TIMEOUT};
 use slotdb_emulator::Emulator;
 use slotdb_format::log::DatabaseSeal;
 use slotdb_format::store::PutCondition;
-use slotdb_node::NodeHandle;
+use slotdb_node::{NodeHandle, start_node};
 
 use crate::segments::{
-    NO_CHECKPOINT_AGE, assert_round, create_value, list_segments, open_client, start_database, start_segment_node,
-    write_round,
+    NO_CHECKPOINT_AGE, assert_round, create_segment_options, create_value, list_segments, open_client, start_database,
+    start_database_with_options, start_segment_node, write_round,
 };
-use crate::{NodeRole, TABLE, TIMEOUT, connect_client, start_emulator, wait_for_leader, wait_until};
+use crate::{TABLE, TIMEOUT, connect_client, start_emulator, wait_for_leader, wait_until};
 
 const SHORT_LAYER_AGE: Duration = Duration::from_millis(100);
 
@@ -69,20 +69,20 @@ async fn assert_lost_rows(database: &Database) {
 async fn checkpoint_takes_the_values_from_the_memory_of_their_writer() {
     for damage in [Damage::Delete, Damage::FlipBit, Damage::Truncate] {
         let emulator = start_emulator();
-        let (writer, database, _) = start_database(&emulator, NO_CHECKPOINT_AGE).await;
+        // The layer is due by its size on both nodes, since a failover gives checkpoint duty to the writer.
+        let create_options = || {
+            let mut options = create_segment_options(&emulator, "db", NO_CHECKPOINT_AGE);
+            options.tuning.layer_bytes = 1 << 20;
+            options
+        };
+        let (writer, database, _) = start_database_with_options(&emulator, create_options()).await;
         damage_segments(&emulator, damage).await;
-        let mut nodes = [writer, start_segment_node(&emulator, "db", SHORT_LAYER_AGE).await];
-        wait_until("the second node has written a checkpoint", async || {
-            let status = nodes[1].get_status().await.unwrap();
-            // After a failover on a busy machine the writer has checkpoint duty, and its layer is not due for an hour.
-            if status.role == NodeRole::Leader {
-                nodes[1].shutdown().await.unwrap();
-                wait_for_leader(&nodes[..1]).await;
-                nodes[1] = start_segment_node(&emulator, "db", SHORT_LAYER_AGE).await;
-            }
-            status.checkpoint_position >= database.get_last_position()
-        })
-        .await;
+        let nodes = [writer, start_node(create_options()).await.unwrap()];
+        wait_for_leader(&nodes).await;
+        database.create_table("filler", Default::default()).await.unwrap();
+        assert!(nodes[1].get_status().await.unwrap().checkpoint_position == Position(0));
+        let filler = (0..1000).fold(database.transaction(), |rows, key| rows.put("filler", key, vec![7; 1100]));
+        wait_for_checkpoint(&nodes[1], filler.commit().await.unwrap().position).await;
         for node in nodes {
             node.shutdown().await.unwrap();
         }

@@ -31,11 +31,15 @@ pub fn open_client(emulator: &Emulator, prefix: &str) -> ObjectClient {
 
 /// It keeps one batch in memory beside its layers.
 pub async fn start_segment_node(emulator: &Emulator, prefix: &str, layer_age: Duration) -> NodeHandle {
+    start_node(create_segment_options(emulator, prefix, layer_age)).await.unwrap()
+}
+
+pub fn create_segment_options(emulator: &Emulator, prefix: &str, layer_age: Duration) -> NodeOptions {
     let mut options = NodeOptions::new(open_bucket(emulator, prefix));
     let tuning = &mut options.tuning;
     (tuning.segment_policy, tuning.layer_age, tuning.backlog_bytes) =
         (Some(SegmentPolicy::WITHOUT_FALLBACK), layer_age, 0);
-    start_node(options).await.unwrap()
+    options
 }
 
 pub fn create_value(key: i64, round: usize) -> Value {
@@ -60,7 +64,14 @@ pub async fn list_segments(client: &ObjectClient) -> Vec<String> {
 
 /// A database with two rounds, and the position after the first.
 pub async fn start_database(emulator: &Emulator, layer_age: Duration) -> (NodeHandle, Database, Position) {
-    let node = start_segment_node(emulator, "db", layer_age).await;
+    start_database_with_options(emulator, create_segment_options(emulator, "db", layer_age)).await
+}
+
+pub async fn start_database_with_options(
+    emulator: &Emulator,
+    options: NodeOptions,
+) -> (NodeHandle, Database, Position) {
+    let node = start_node(options).await.unwrap();
     let database = connect_client(std::slice::from_ref(&node)).await;
     let position = write_round(&database, 0).await;
     write_round(&database, 1).await;
