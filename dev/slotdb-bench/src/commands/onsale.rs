@@ -99,7 +99,7 @@ impl OnsaleArgs {
             seed: self.load.workload.seed,
             node_binary: self.node_binary.clone(),
             node_arguments: self.node_arguments.clone(),
-            has_proxies: self.fault.needs_proxies(),
+            has_proxies: self.fault.needs_proxies(self.fault_count),
             link_mbit: self.link_mbit,
             node_core_count: self.node_cores.map(usize::from),
             has_http: self.neighbour.is_some() || self.load.http_watch_count > 0,

@@ -76,7 +76,7 @@ pub enum FaultName {
     RollingRestart,
     /// Add twice as many nodes; 5 s later, drain and stop each of the first. The workers learn the new nodes.
     ReplaceNodes,
-    /// All of the above that the storage profile and the table of orders allow except throttle-leader, partial-store-failure and replace-nodes, in random order, shortened, for the whole run.
+    /// All of the above that the storage profile and the table of orders allow except throttle-leader, partial-store-failure and replace-nodes, in random order. They are shortened, and fill the whole run. With --fault-count they are not, and those that cut the leader's links are omitted.
     Random,
     /// With --mirror: kill every node, and promote the mirror. The nodes return, for 2 s without access to the mirror.
     RegionLoss,
@@ -85,8 +85,10 @@ pub enum FaultName {
 }
 
 impl FaultName {
-    pub fn needs_proxies(self) -> bool {
-        matches!(self, Self::IsolateLeader | Self::CutOffLeader | Self::LeaderReceivesNothing | Self::Random)
+    /// Counted random faults are for a load at full size, whose connections and traffic exceed what the proxies can carry.
+    pub fn needs_proxies(self, fault_count: u32) -> bool {
+        matches!(self, Self::IsolateLeader | Self::CutOffLeader | Self::LeaderReceivesNothing)
+            || (self == Self::Random && fault_count == 1)
     }
 
     /// Such a fault ends the cluster, so [`crate::mirror`] injects it.
@@ -146,6 +148,7 @@ pub struct FaultInjector<'a> {
     schedule: Schedule,
     clock: Clock,
     random: SmallRng,
+    undrawn_faults: Vec<FaultName>,
     recent_holds: retries::RecentHolds,
     session_count: u32,
     /// The only zonal bucket that faults hit, since a run may lose the objects of at most one.
@@ -161,6 +164,7 @@ impl<'a> FaultInjector<'a> {
             schedule,
             clock: Clock::start(),
             random: SmallRng::seed_from_u64(load.workload.seed),
+            undrawn_faults: Vec::new(),
             recent_holds: retries::RecentHolds::new(load),
             session_count: 0,
             faulty_zonal_bucket: ZONAL_BUCKETS[load.workload.seed as usize % ZONAL_BUCKETS.len()],
@@ -178,25 +182,10 @@ impl<'a> FaultInjector<'a> {
         let mut file = create_history_file(self.history_directory, "faults", self.load.create_client_info())?;
         match fault {
             FaultName::None | FaultName::RegionLoss | FaultName::RegionCutOff => {}
-            FaultName::Random => {
+            FaultName::Random if fault_count == 1 => {
                 self.clock.sleep_until(self.schedule.measure_start).await;
-                let mut remaining = Vec::new();
                 while self.clock.now() + CAMPAIGN_END_MARGIN < self.schedule.end {
-                    if remaining.is_empty() {
-                        let all_faults = (FaultName::value_variants().iter().copied())
-                            .filter(|fault| self.cluster.has_zonal_buckets || !fault.needs_zonal_buckets())
-                            .filter(|fault| self.load.accepts_direct_orders() || !fault.needs_direct_orders())
-                            .filter(|fault| !fault.promotes_mirror());
-                        remaining.extend(all_faults.filter(|fault| {
-                            use FaultName::{PartialStoreFailure, Random, ReplaceNodes, ThrottleLeader};
-                            !matches!(
-                                fault,
-                                FaultName::None | Random | PartialStoreFailure | ReplaceNodes | ThrottleLeader
-                            )
-                        }));
-                        remaining.shuffle(&mut self.random);
-                    }
-                    let fault = remaining.pop().expect("the list was just filled");
+                    let fault = self.draw_fault(fault_count);
                     let duration = Duration::from_millis(self.random.random_range(100..1_200));
                     on_fault(fault);
                     file.append(&Event::Fault(self.inject_fault(fault, duration).await?))?;
@@ -216,6 +205,7 @@ impl<'a> FaultInjector<'a> {
                     self.clock
                         .sleep_until(self.schedule.measure_start + (interval * index + interval / 2 - offset))
                         .await;
+                    let fault = if fault == FaultName::Random { self.draw_fault(fault_count) } else { fault };
                     on_fault(fault);
                     let duration = fault.get_default_duration().min(max_duration);
                     file.append(&Event::Fault(self.inject_fault(fault, duration).await?))?;
@@ -224,6 +214,22 @@ impl<'a> FaultInjector<'a> {
         }
         file.append(&Event::End)?;
         file.finish()
+    }
+
+    /// Each fault of [`FaultName::Random`] is drawn once before any repeats.
+    fn draw_fault(&mut self, fault_count: u32) -> FaultName {
+        use FaultName::{PartialStoreFailure, Random, ReplaceNodes, ThrottleLeader};
+        if self.undrawn_faults.is_empty() {
+            let excluded = [FaultName::None, Random, PartialStoreFailure, ReplaceNodes, ThrottleLeader];
+            self.undrawn_faults = (FaultName::value_variants().iter().copied())
+                .filter(|fault| self.cluster.has_zonal_buckets || !fault.needs_zonal_buckets())
+                .filter(|fault| self.load.accepts_direct_orders() || !fault.needs_direct_orders())
+                .filter(|fault| Random.needs_proxies(fault_count) || !fault.needs_proxies(fault_count))
+                .filter(|fault| !fault.promotes_mirror() && !excluded.contains(fault))
+                .collect();
+            self.undrawn_faults.shuffle(&mut self.random);
+        }
+        self.undrawn_faults.pop().expect("the list was just filled")
     }
 
     async fn inject_fault(&mut self, fault: FaultName, duration: Duration) -> anyhow::Result<FaultRecord> {
