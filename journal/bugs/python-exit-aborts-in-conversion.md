@@ -14,6 +14,7 @@ the extraction of a number or a `Vec`, `isinstance`, `getattr`, and the `repr` i
 **Test.** `test_exit.py` lists the native methods and their parameters by introspection, so a new parameter fails it until it has a sample. It replaces each part of each argument by a proxy and by a subclass,
 and blocks one daemon thread in each call of a special method, about 600 in all. Each of its four processes aborted before the fix. The tester's script now exits normally in 120 of 120 runs.
 
-**What remains.** Python code that the interpreter itself starts below the module, such as a finalizer during a garbage collection, and the hooks of a metaclass. Neither was tried. Python 3.13.8 and later have no such abort.
+**What remains.** Python code that the interpreter itself starts below the module: a `__del__` when the module releases an object, or in a garbage collection. Any release or allocation can run one, so no guard of a call covers it.
+It has an expected failure in the same file. The hooks of a metaclass were not tried. Python 3.13.8 and later have no such abort.
 
 **Cost.** One Python call for a number or a sequence that has no built-in type; not timed. A proxy that only claims to be a `Decimal` raises `InvalidInputError`.

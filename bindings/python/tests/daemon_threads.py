@@ -51,11 +51,14 @@ thread_state = threading.local()
 
 
 class ExitSignal:
+    def __init__(self, wait_seconds: float) -> None:
+        self.wait_seconds = wait_seconds
+
     def __del__(
         self, close: Callable[[int], None] = os.close, writer: int = exit_writer, sleep: Any = time.sleep
     ) -> None:
         close(writer)
-        sleep(0.5)
+        sleep(self.wait_seconds)
 
 
 def count_call() -> None:
@@ -130,7 +133,7 @@ def main() -> None:
                         break
                     blocked_count += 1
     print(blocked_count)
-    vars(sys)["exit_signal"] = ExitSignal()
+    vars(sys)["exit_signal"] = ExitSignal(0.5)
 
 
 if __name__ == "__main__":
