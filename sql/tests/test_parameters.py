@@ -53,9 +53,17 @@ def test_a_description_has_the_type_of_the_first_use(connection, postgres):
         assert database.pgconn.describe_prepared(b"").param_type(0) == psycopg.postgres.types["numeric"].oid
 
 
-def test_a_parameter_cannot_be_both_text_and_a_date(connection):
-    with pytest.raises(psycopg.ProgrammingError, match="both date and text"):
-        psycopg.RawCursor(connection).execute(f"SELECT created = $1 FROM bookings WHERE {DATE} < $1", [NOON])
+@pytest.mark.parametrize(
+    ("query", "message"),
+    [
+        (f"SELECT created = $1 FROM bookings WHERE {DATE} < $1", "both date and text"),
+        ("SELECT seats / $1 FROM bookings GROUP BY seats / $1, price HAVING price > $1", "cast its first use"),
+        ("SELECT $1 FROM missing WHERE n = $1", "^table 'missing' not found"),
+    ],
+)
+def test_an_error_names_its_cause(connection, query, message):
+    with pytest.raises(psycopg.DatabaseError, match=message):
+        psycopg.RawCursor(connection).execute(query, ["2"])
 
 
 class ParameterGenerator:

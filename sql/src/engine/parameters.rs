@@ -53,7 +53,11 @@ impl QueryPlan {
             let is_ambiguous = error.is_some() || implied_types.keys().copied().any(has_conflict);
             let next_use = first_uses.iter().find(|(index, _)| types[*index].is_none() && is_repeated(*index));
             if let Some(&(index, position)) = next_use.filter(|_| is_ambiguous) {
-                types[index] = Some(self.infer_use_type(query, position, &values)?);
+                types[index] = self.infer_use_type(query, position, &values)?;
+                if types[index].is_none() {
+                    let message = format!("the uses of ${} imply different types; cast its first use", index + 1);
+                    return error.map_or_else(|| refuse(message), Err);
+                }
                 continue;
             }
             // Binding the values reports other errors, but it gives each use of a text the type of its context.
@@ -80,8 +84,13 @@ impl QueryPlan {
         }
     }
 
-    /// The type that the use at `position` of [`list_uses`] implies.
-    fn infer_use_type(&self, query: &Query, position: usize, values: &[Option<ScalarValue>]) -> Result<SqlType> {
+    /// The type that the use at `position` of [`list_uses`] implies, if the binding reaches it.
+    fn infer_use_type(
+        &self,
+        query: &Query,
+        position: usize,
+        values: &[Option<ScalarValue>],
+    ) -> Result<Option<SqlType>> {
         let mut marked_query = query.clone();
         let usage = list_uses(&marked_query).swap_remove(position);
         let _ = visit_expressions_mut(&mut marked_query, |part| {
@@ -90,15 +99,8 @@ impl QueryPlan {
             }
             ControlFlow::<()>::Continue(())
         });
-        let (implied_types, error) = self.list_implied_types(&marked_query, values)?;
-        match implied_types.get(&get_parameter_index(MARKER_NAME)) {
-            Some(types) => Ok(types[0]),
-            None => refuse(format!(
-                "the type of the parameter ${} is not known{}; cast its first use",
-                usage.index + 1,
-                error.map(|error| format!(" ({error})")).unwrap_or_default()
-            )),
-        }
+        let (implied_types, _) = self.list_implied_types(&marked_query, values)?;
+        Ok(implied_types.get(&get_parameter_index(MARKER_NAME)).map(|types| types[0]))
     }
 }
 
