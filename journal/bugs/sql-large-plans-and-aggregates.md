@@ -13,6 +13,7 @@ Found by a tester, a model. The figures are of a debug build, from one run each 
 
 One bound on the number of tokens would not do: 400 keys of a window are fewer than those of an ordinary `IN` list.
 A bound of 64 keys for each window was not enough either: 400 functions over 31 keys ran for over 20 s. So the keys of all window functions count together.
+Nor was 1,664 for every list: in a build with `opt-level = 1`, a subquery with 1,660 sort keys ran for over 20 s, and 1,600 windows took 1.5 GB at a limit of 256 MiB. Each now has a limit of 128.
 The rewrite of `DISTINCT ON` runs after unused columns are dropped; in the binder it would have read them all.
 
 **Test.** `test_a_huge_statement_is_refused` in `test_server.py`, and four tests in `test_limits.py`.

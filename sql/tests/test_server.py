@@ -270,7 +270,8 @@ HUGE_STATEMENTS = {
     + " FROM generate_series(1, 2) i",
     "rollup keys": f"SELECT 1 FROM generate_series(1, 2) i GROUP BY ROLLUP ({'i, ' * 100}i)",
     "group keys": f"SELECT 1 FROM generate_series(1, 2) i GROUP BY {format_keys(1700)}",
-    "sort keys": f"SELECT 1 FROM generate_series(1, 2) i ORDER BY {format_keys(1700)}",
+    "sort keys": f"SELECT 1 FROM generate_series(1, 2) i ORDER BY {format_keys(129)}",
+    "windows": f"SELECT {', '.join(f'sum(i) OVER (ORDER BY i + {n})' for n in range(129))} FROM (SELECT 1) t (i)",
 }
 
 

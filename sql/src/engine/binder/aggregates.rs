@@ -14,7 +14,7 @@ use datafusion::logical_expr::{
 use datafusion::scalar::ScalarValue;
 
 use super::expressions::create_case;
-use super::{Binder, MAX_COLUMN_COUNT, MAX_WINDOW_KEY_COUNT, Scope, check_list_length};
+use super::{Binder, MAX_WINDOW_KEY_COUNT, Scope, check_list_length};
 use crate::engine::checkpoints::CheckedAccumulator;
 use crate::engine::distinct_count::DistinctTextCounter;
 use crate::engine::operators::remove_duplicates;
@@ -32,7 +32,6 @@ impl Binder<'_> {
     pub(super) fn bind_aggregate(&self, mut call: AggregateFunction, scope: &Scope<'_>) -> Result<Expr> {
         let parameters = &mut call.params;
         parameters.args = self.bind_aggregated(call.func.name(), std::mem::take(&mut parameters.args), scope)?;
-        check_list_length("the ORDER BY of an aggregate", parameters.order_by.len(), MAX_COLUMN_COUNT)?;
         self.bind_sort_keys(&mut parameters.order_by, scope)?;
         if parameters.distinct {
             self.check_key(parameters.args[0].clone(), scope)?;

@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Case, Expr, GroupingSet, LogicalPlan, SortExpr, W
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr, Select};
 
 use super::names::{Label, Namespace};
-use super::{Binder, MAX_COLUMN_COUNT, MAX_ROLLUP_KEY_COUNT, Scope, check_list_length};
+use super::{Binder, MAX_COLUMN_COUNT, MAX_ROLLUP_KEY_COUNT, MAX_SORT_ITEM_COUNT, Scope, check_list_length};
 use crate::engine::operators::{create_aggregate, create_projection, remove_duplicates};
 use crate::error::{ErrorKind, Result, SqlError};
 use crate::functions::refuse;
@@ -138,7 +138,10 @@ impl Binder<'_> {
         keys.into_iter().zip(key_columns).for_each(|(key, column)| *key = column.into());
         // The functions of one node have the same keys.
         let mut calls = Vec::from_iter(calls.into_iter().zip(columns));
+        let mut window_count = 0;
         while let Some((WindowFunction { params, .. }, _)) = calls.first().cloned() {
+            window_count += 1;
+            check_list_length("the list of windows", window_count, MAX_SORT_ITEM_COUNT)?;
             let node_calls = calls.extract_if(.., |(call, _)| {
                 (&call.params.partition_by, &call.params.order_by) == (&params.partition_by, &params.order_by)
             });

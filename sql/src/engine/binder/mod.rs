@@ -42,8 +42,10 @@ use crate::limits::check_limits;
 
 /// Twice the limit of a statement's text, since a table in WITH counts with each use, and so does that use.
 const MAX_EXPANDED_TABLE_COUNT: usize = 2 * super::statement::MAX_TABLE_COUNT;
-/// As in PostgreSQL, for a select list and every list of keys. Each `*` of a nested query could multiply the columns.
+/// As in PostgreSQL, for a select list and the lists without a lower limit. Each `*` of a nested query could multiply the columns.
 const MAX_COLUMN_COUNT: usize = 1664;
+/// The keys of a sort, and the windows of a query, of which each sorts. The time of planning grows faster than these.
+const MAX_SORT_ITEM_COUNT: usize = 128;
 /// DataFusion plans each function of a window without a call of [`check_limits`], in cubic time of its keys.
 const MAX_WINDOW_KEY_COUNT: usize = 32;
 /// DataFusion's limit, which it checks only after it has built every grouping set.
@@ -191,6 +193,7 @@ impl<'a> Binder<'a> {
     }
 
     fn bind_sort_keys(&self, keys: &mut Vec<SortExpr>, scope: &Scope<'_>) -> Result<()> {
+        check_list_length("ORDER BY", keys.len(), MAX_SORT_ITEM_COUNT)?;
         for key in &mut *keys {
             let bound_key = self.resolve_literal(self.bind(std::mem::take(&mut key.expr), scope)?, scope)?;
             key.expr = self.make_comparable(self.count_text(bound_key, scope)?, scope)?;
