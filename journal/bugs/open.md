@@ -5,7 +5,8 @@
 | Script | Cause | Next step |
 |---|---|---|
 | `slotdb-audit run --storage-profile slow`: 3 of 20 runs on a loaded machine stalled for 6.4 to 11.2 s beside a healthy node; the limit is 6 s | Start-up, the lease rule and takeovers add up, and a candidate whose fences mostly hang is kept | Replacing that candidate was tried and undone; see `faults-on-slow-store-stall-writes.md` |
-| The history of an overwritten row of a lost segment whose writer returns late, and a sealed database | Only current rows are recovered, through the log | See [the attempts](../lost-values.md#not-built). It has an expected failure |
+| The history of an overwritten row of a lost segment whose writer returns late, and a sealed database | Only current rows are recovered, through the log | See [the attempts](../lost-values.md#not-built). Each has an expected failure |
+| A promoted mirror that reaches its old primary only after 45 s | Only a node's own copies are recovered after a marker | See [the design](../lost-values.md#not-built), which was not built. It has an expected failure |
 | A hidden pause, for a caller without a clock | [No node can tell](hidden-pause-serves-stale-reads.md) | None is possible |
 | The rest of overload, known bugs 4.1 to 4.9 | See the section Load of the known issues | See [admission](../admission.md), [read turns](../read-turns.md) and [catching up](../catching-up.md) |
 | A fifth of the reads fail at scale 1 on one machine, a regression | [Not traced](reads-fail-on-a-full-machine.md) | No expected failure |

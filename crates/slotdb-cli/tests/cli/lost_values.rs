@@ -8,10 +8,59 @@ use crate::store::*;
 
 const LOSS_TEXT: &str = r#"row (1) of table "orders" was lost with object segments/"#;
 
+/// Each directory of the fixture `name` is a prefix of the bucket `test`.
+fn start_store_with_fixture(name: &str) -> Store {
+    let (mut store, directory) = (Store::start(), get_fixture_directory(6).with_file_name(name));
+    store.client = store.open_client("s3://test");
+    store.upload_directory(&directory, &directory);
+    store.client = store.open_client(LIVE);
+    store
+}
+
+#[test]
+fn stored_recovery_keeps_the_version_of_its_row_and_reaches_no_watch() {
+    let (store, value) = (start_store_with_fixture("format-6-recovered-value"), json!("x".repeat(256)));
+    store.run_command(LIVE, &["verify"]).expect_exit_code(0);
+    let log = store.run_command(LIVE, &["log"]).expect_exit_code(0).stdout;
+    let node = store.start_node(LIVE, "100");
+    let row = run_client(&node, &["get", "orders", "1"]).remove(0);
+    assert_eq!(row["value"], value);
+    let version = row["version"].as_u64().unwrap();
+    assert!(log.contains("value lost") && log.contains(&format!("recovered from position {version}")), "{log}");
+    let change_sets = run_client(&node, &["watch", "orders", "--after", &(version - 1).to_string(), "--limit", "2"]);
+    assert_eq!(change_sets[0]["position"], version);
+    assert_eq!(change_sets[0]["changes"], json!([{"op": "put", "key": [1], "value": value}]));
+    assert_eq!(change_sets[1]["changes"], json!([{"op": "put", "key": [2], "value": 20}]));
+}
+
+/// The mirror was promoted and recorded the loss while its old primary was out of reach. Both now reach each other.
+#[test]
+#[should_panic(expected = "was lost with object")]
+fn known_issue_promoted_mirror_recovers_a_lost_value_from_its_old_primary() {
+    let store = start_store_with_fixture("format-6-lost-mirror-value");
+    let [_old_primary, promoted] = [LIVE, "s3://test/mirror"].map(|url| store.start_node(url, "100"));
+    std::thread::sleep(slotdb_mirror::REPAIR_POLL_INTERVAL * 3 / 2);
+    assert_eq!(scan_values(&promoted, &["orders"]), json!(["x".repeat(256)]));
+}
+
+/// A recovery is an entry of the log, which the seal has ended.
+#[test]
+#[should_panic(expected = "was lost with object")]
+fn known_issue_late_copy_of_a_lost_segment_reaches_a_restore_of_a_sealed_database() {
+    let value = json!("x".repeat(256));
+    let (store, [writer, _successor], position) =
+        pause_writer_of_lost_segment(false, |writer| put_row(writer, &["orders", "1", &value.to_string()]));
+    store.wait_for_checkpoint(&position);
+    store.run_command(LIVE, &["seal", "--no-successor"]).expect_exit_code(0);
+    writer.send_signal(Signal::CONT);
+    std::thread::sleep(slotdb_mirror::REPAIR_POLL_INTERVAL);
+    store.run_command(LIVE, &["restore", "--to", "s3://test/restored"]).expect_exit_code(0);
+    assert_eq!(scan_values(&store.start_node("s3://test/restored", "100"), &["orders"]), json!([value]));
+}
+
 #[test]
 fn stored_marker_fails_only_its_row_in_the_database_and_in_a_copy() {
-    let (store, directory) = (Store::start(), get_fixture_directory(6).with_file_name("format-6-lost-value/live"));
-    store.upload_directory(&directory, &directory);
+    let store = start_store_with_fixture("format-6-lost-value");
     let copy_url = format!("{LIVE}-restored");
     store.run_command(LIVE, &["restore", "--to", &copy_url]).expect_exit_code(0);
     assert!(store.run_command(LIVE, &["log"]).expect_exit_code(0).stdout.contains("value lost"));
