@@ -72,7 +72,8 @@ pub async fn run_seal(args: SealArgs, source: &Source, printer: &mut Printer) ->
         Incomplete::new(
             &error,
             "the database is sealed, but its mirror may lack writes; run the command again before a promotion. If a segment is \
-             missing, first resume the node that wrote it; if that is gone, `slotdb restore` copies all other writes",
+             missing, first resume the node that wrote it; if that is gone, stop all nodes, and use the copy of \
+             `slotdb restore --to NEW_URL` instead of the mirror: it lacks only the values of that segment",
         )
     })?;
     printer.print_item(&JsonSummary { last_position, successor: args.successor }, |summary| {
