@@ -106,7 +106,18 @@ A row of the primary's oldest checkpoint that still has the reference's position
 `Overwrite` lets a paused repair land after the purge, and so does create-only, since the collector has deleted the object. A PUT by `If-Match` needs an object, hence the placeholder.
 The model shows that the check must follow the placeholder, and that two repairs need different placeholders, because equal bytes have equal versions. A store that ignores `If-Match` on an absent object keeps the late PUT until the next collection.
 
-The model takes a flush and its checkpoint as one step. So it omits a flush that gives up a segment just before `promote` repairs it, and is published just after that has read the checkpoint; `promote` would then report no loss.
+## A promotion beside a flush
+
+The model took a flush and its checkpoint as one step. So it omitted a flush that gives up a segment just before `promote` repairs it, and is published after that has read the checkpoint: [`promote` reported no loss](bugs/promotion-overtakes-lost-values.md).
+The options were compared by reading, and only the last was built.
+
+| Option | Result |
+|---|---|
+| `promote` always waits for a checkpoint of the fork | A mirror without nodes never writes one, and a paused node looks like none |
+| `promote` publishes a checkpoint itself, to fail the flush's PUT of the floor | It would have to flush and archive the whole tail, beside nodes that already serve |
+| Wait only if `repair-request` exists | A node that makes the repair deletes it, also after the flush has given up |
+| A notice at the first miss | Each mirror that was ever repaired would need a running node for a result |
+| **A notice after the timeout, before the read that gives the marker** | Each side writes and then reads what the other writes, so one of them sees the other. A loss is recorded one attempt later, and `promote` makes one more GET |
 
 ## Not built
 
@@ -114,4 +125,6 @@ The model takes a flush and its checkpoint as one step. So it omits a flush that
   For a row that changes after its recovery the archive has the value, but finding it takes a scan of the table's history for each marker, without an end if there was no recovery.
 - **A restore to a position before the recovery** copies tables as they are, so it keeps the marker, and exits with 4.
 - **A late copy in a sealed database.** Nothing can be logged after a seal, and a cut-over has usually copied the marker by then. The node would have to write to the successor, for which it has no address and no token.
+- **A recovery of a promoted mirror from its old primary.** A node knows its late copies when it loads the checkpoint with the marker. The old bucket may return after any number of restarts, and merges have mixed the markers into every table by then.
+  So each start would scan all tables and poll that bucket for good, or the checkpoint needs a list of the lost rows. That was only compared by reading.
 - **Reading a mirror's log or tables.** The primary reads only a synchronous mirror's copy of a segment. A `stale` read of the mirror's nodes returns any other value that it has.

@@ -44,7 +44,7 @@ pub use collect_zonal::{ZonalCollector, is_full_listing_due};
 pub use engine::{Engine, REPLAY_STEP_BYTES};
 pub use jobs::{JobConfig, JobCounters, JobNetwork, JobWorker, LayerMailbox};
 pub use late_copies::LateCopies;
-pub use lost_values::{LossPolicy, LostValueReader, REPAIR_REQUEST_PATH, SEGMENT_LOSS_TIMEOUT};
+pub use lost_values::{LOSS_NOTICE_PATH, LossPolicy, LostValueReader, REPAIR_REQUEST_PATH, SEGMENT_LOSS_TIMEOUT};
 pub use ports::{ArchiveStore, CheckpointBucket, ListedObject, StorageError};
 pub use publish::{Publication, publish_own_record, publish_record};
 pub use read::{Newest, read_checkpoint_before, read_floor, read_newest, read_record, read_retained, require_floor};

@@ -25,6 +25,9 @@ pub const SEGMENT_LOSS_TIMEOUT: Duration = Duration::from_secs(45);
 /// An empty object in a mirror. Its checkpointer writes it after a miss, and the primary's leader deletes it once it has
 /// repaired every segment that it can.
 pub const REPAIR_REQUEST_PATH: &str = "repair-request";
+/// An empty object in a mirror, which is never deleted. Its checkpointer writes it before the read that gives a marker, so
+/// whoever reads every value and then finds no notice knows that no checkpoint with a marker is about to be published.
+pub const LOSS_NOTICE_PATH: &str = "loss-notice";
 /// One interval between two misses counts for at most this part of the timeout, since nothing was observed during it.
 const MAX_INTERVAL_DIVISOR: u32 = 4;
 

@@ -1,6 +1,7 @@
 //! When a checkpointer records that a segment is lost. Only its own attempts do, never a job on another node.
 //!
-//! Invariant: in a mirror, a miss counts only if it follows the primary's answer to a request for a repair.
+//! Invariant: in a mirror, a miss counts only if it follows the primary's answer to a request for a repair, and a
+//! segment is declared lost only after the PUT of [`LOSS_NOTICE_PATH`].
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,9 +16,10 @@ use slotdb_format::stored::witness::{Witness, WitnessStatus};
 use slotdb_format::time::Timestamp;
 
 use super::JobNetwork;
-use crate::lost_values::{LossPolicy, MissDurations, REPAIR_REQUEST_PATH};
+use crate::lost_values::{LOSS_NOTICE_PATH, LossPolicy, MissDurations, REPAIR_REQUEST_PATH};
 use crate::ports::{CheckpointBucket, StorageError};
 
+#[derive(Default)]
 pub(crate) struct FlushLossPolicy {
     /// A checkpointer without one has no clock, and records no loss.
     network: Option<Arc<dyn JobNetwork>>,
@@ -31,13 +33,15 @@ pub(crate) struct FlushLossPolicy {
     has_requested_repair: AtomicBool,
     /// The primary of this mirror may have the values.
     awaits_primary: AtomicBool,
+    is_mirror: AtomicBool,
+    /// A segment has been missed for the timeout.
+    has_timed_out: AtomicBool,
+    has_written_notice: AtomicBool,
 }
 
 impl FlushLossPolicy {
     pub fn new(network: Option<Arc<dyn JobNetwork>>) -> Self {
-        let (durations, is_marker_allowed, last_marker_time) = Default::default();
-        let (has_miss, has_requested_repair, awaits_primary) = Default::default();
-        Self { network, durations, is_marker_allowed, last_marker_time, has_miss, has_requested_repair, awaits_primary }
+        Self { network, ..Self::default() }
     }
 
     /// `checkpoint_time` is the log time of the newest checkpoint, and `version` that of any committed entry.
@@ -49,6 +53,11 @@ impl FlushLossPolicy {
     /// Call it before each attempt. `is_mirror` says that the newest checkpoint is that of a mirror. Its log does not grow
     /// while the primary is silent, so it waits for an answer until it is promoted or removed. It then still asks.
     pub async fn request_repair(&self, bucket: &impl CheckpointBucket, is_mirror: bool) -> Result<(), StorageError> {
+        self.is_mirror.store(is_mirror, Relaxed);
+        if self.has_timed_out.load(Relaxed) && self.lacks_notice() {
+            bucket.put_object(LOSS_NOTICE_PATH, Bytes::new(), PutCondition::Overwrite).await?;
+            self.has_written_notice.store(true, Relaxed);
+        }
         self.awaits_primary.store(is_mirror, Relaxed);
         if !(self.has_miss.swap(false, Relaxed) && is_mirror) {
             self.has_requested_repair.store(false, Relaxed);
@@ -61,6 +70,10 @@ impl FlushLossPolicy {
         }
         self.awaits_primary.store(!is_answered && is_attached(bucket).await?, Relaxed);
         Ok(())
+    }
+
+    fn lacks_notice(&self) -> bool {
+        self.is_mirror.load(Relaxed) && !self.has_written_notice.load(Relaxed)
     }
 
     /// The latest log time of a marker that a finished flush may have written.
@@ -86,7 +99,9 @@ impl LossPolicy for FlushLossPolicy {
             true => self.durations.lock().has_timed_out(name),
             false => self.durations.lock().record_miss(name, network.read_clock()),
         };
-        let is_lost = has_timed_out && self.is_marker_allowed.load(Relaxed);
+        let is_overdue = has_timed_out && self.is_marker_allowed.load(Relaxed);
+        self.has_timed_out.fetch_or(is_overdue, Relaxed);
+        let is_lost = is_overdue && !self.lacks_notice();
         self.last_marker_time.fetch_max(if is_lost { name.get_expiry().0 } else { 0 }, Relaxed);
         is_lost
     }

@@ -11,7 +11,7 @@ use slotdb::model::{Intent, Name, Operation};
 use slotdb_backup::{
     LogEntry, list_unfolded_inserts, promote_database, read_mirror_setting, read_promotion, scan_log, seal_database,
 };
-use slotdb_checkpoint::read_newest;
+use slotdb_checkpoint::{CheckpointBucket, LOSS_NOTICE_PATH, read_newest};
 use slotdb_format::log::DatabaseSeal;
 use slotdb_format::stored::witness::{Witness, WitnessStatus};
 use slotdb_mirror::{MirrorTail, Promotion, read_witness};
@@ -138,11 +138,23 @@ async fn repair_segments(
 }
 
 /// Whether a value of the promoted mirror is unreadable after a repair, or one of its own checkpoints has recorded a loss.
+/// Fails while a flush that has read the values before the repair may still publish their markers.
 async fn check_lost_values(
     tail: MirrorTail<'_, ObjectClient>,
     primary: &PrimaryBucket<'_>,
 ) -> Result<bool, StorageError> {
-    Ok(!repair_segments(&tail, primary).await? || read_newest(tail.mirror).await?.record.engine.last_marker_time.0 > 0)
+    if !repair_segments(&tail, primary).await? {
+        return Ok(true);
+    }
+    let has_notice = tail.mirror.get_object(LOSS_NOTICE_PATH).await?.is_some();
+    let record = read_newest(tail.mirror).await?.record;
+    let has_marker = record.engine.last_marker_time.0 > 0;
+    match tail.end.filter(|end| has_notice && !has_marker && record.cursor.head.position < *end) {
+        Some(end) => Err(StorageError::Unavailable(format!(
+            "a node may be recording values as lost, which only the nodes' checkpoint of position {end} will show"
+        ))),
+        None => Ok(has_marker),
+    }
 }
 
 /// The first write of a promotion raises `deciding_witness`. After an error of the store, that PUT may still land.

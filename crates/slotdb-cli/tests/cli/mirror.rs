@@ -1,6 +1,7 @@
 //! A mirror on real processes. Each region has its own emulator, which refuses the other region's credentials.
 mod commands;
 
+use std::pin::pin;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -11,9 +12,12 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use slotdb::{ConnectOptions, Database, Error, Position};
 use slotdb_checkpoint::{CheckpointBucket, REPAIR_REQUEST_PATH, overwrite_segment, read_newest};
-use slotdb_emulator::{Fault, FaultKind};
+use slotdb_emulator::{Fault, FaultKind, Operation};
 use slotdb_format::segment::SegmentName;
 use slotdb_format::store::PutCondition;
+use slotdb_format::time::Timestamp;
+use slotdb_mirror::{REPAIR_POLL_INTERVAL, read_witness};
+use slotdb_store::{SegmentFetcher, SegmentRepair};
 
 use crate::history::{create_secret, read_objects};
 use crate::process::{Output, SECRET_ACCESS_KEY, Server};
@@ -341,7 +345,9 @@ fn seal_copies_no_marker_to_the_mirror() {
         let mut command = create_command(&regions.east, &regions.west, LIVE, &["seal", "--successor", MIRROR]);
         Output::collect(&mut command, b"")
     };
-    run_seal().expect_exit_code(4).expect_error("segments/");
+    let output = run_seal().expect_exit_code(4);
+    assert!(output.stderr.contains("`slotdb restore --to NEW_URL`"), "{output:?}");
+    output.expect_error("segments/");
 
     // The writer returns.
     segments.into_iter().for_each(|(bytes, path)| regions.east.write_object(&path, bytes));
@@ -487,6 +493,31 @@ fn primary_repairs_a_segment_of_the_mirror_after_a_purge() {
     );
 }
 
+/// No checkpoint passes the name of the segment, and no run lasts until a copy is dropped for its age.
+#[test]
+fn writer_drops_its_copies_of_a_mirrors_segments_at_a_purge() {
+    let (regions, primary) = Regions::start();
+    let _mirror = regions.start_mirror_node();
+    let client = regions.west.open_client(MIRROR);
+    let mirror_id = regions.west.runtime.block_on(read_witness(&client)).unwrap().unwrap().0.mirror_id;
+    let segments = SegmentFetcher::new(Arc::new(client.clone()), 1 << 20);
+    segments.insert_segment(SegmentName { time: Timestamp(1 << 50), source: 1, number: 1 }, "values".into());
+    let is_dropped_within = |timeout| {
+        regions.west.runtime.block_on(async {
+            let rounds = SegmentRepair::new(client.clone(), segments.clone(), mirror_id, true).run_rounds(|| false);
+            let eviction = async {
+                while segments.get_cached_bytes() > 0 {
+                    tokio::time::sleep(Duration::from_millis(50)).await;
+                }
+            };
+            tokio::time::timeout(timeout, futures::future::select(pin!(rounds), pin!(eviction))).await.is_ok()
+        })
+    };
+    assert!(!is_dropped_within(REPAIR_POLL_INTERVAL * 5 / 4));
+    run_client(&primary, &["purge", "--yes"]);
+    assert!(is_dropped_within(slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT));
+}
+
 #[test]
 fn repair_that_a_purge_overtakes_stores_no_value() {
     let store = Store::start();
@@ -605,7 +636,18 @@ fn promotion_reports_a_lost_segment_before_and_after_a_checkpoint_has_recorded_i
     // Until the promotion, this node waits for the primary.
     let node = regions.start_mirror_node();
     assert_loss();
+    let fault = Fault::new(FaultKind::Hold).with_key_substring("/floor").with_operation(Operation::Put);
+    let fault_id = regions.west.emulator.add_fault(fault).unwrap();
     std::thread::sleep(slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT);
+    wait_until("the publication of the markers is held", || {
+        regions.west.emulator.get_fault_status(fault_id).unwrap().blocked_count > 0
+    });
+    // This command repairs the segments, too late for that checkpoint.
+    let mut command = regions.west.create_command(MIRROR, &["promote", "--json"]);
+    let output = Output::collect(command.env("SLOTDB_PRIMARY_ENDPOINT", regions.east.emulator.get_endpoint()), b"");
+    output.expect_exit_code(4).expect_error("may be recording values as lost");
+    delete_segments(&regions.west, MIRROR);
+    regions.west.emulator.clear_faults();
     wait_until("a checkpoint has the markers", || {
         let record = regions.west.runtime.block_on(read_newest(&regions.west.open_client(MIRROR))).unwrap().record;
         Some(record.cursor.head.position.0) >= position.as_u64()

@@ -31,7 +31,7 @@ fn verify_names_each_object_in_the_table_of_the_format() {
     const DIRECTORIES: [&str; 8] =
         ["log", "inbox", "segments", "checkpoints", "archive", "tables", "aborts", "zonal-buckets"];
     // No process needs their contents, or none does at the present cluster version.
-    const UNREAD_PATHS: [&str; 5] = ["backup", "repair-request", "probe", "clock-reading", "time-lags"];
+    const UNREAD_PATHS: [&str; 6] = ["backup", "repair-request", "loss-notice", "probe", "clock-reading", "time-lags"];
     let format = include_str!("../../../../docs/design/format.md");
     let rows = format.split_once("## Objects").unwrap().1.split_once("\n## ").unwrap().0.lines();
     let names = rows.filter_map(|row| row.strip_prefix("| `")?.split(['`', '/']).next());

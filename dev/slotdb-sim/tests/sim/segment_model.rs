@@ -138,6 +138,8 @@ fn primary_repairs_its_mirror_and_no_repair_outlives_a_purge() {
         (RepairBug::SharePlaceholder, &[Erasure]),
         (RepairBug::PromoteWithoutReadingValues, &[LosslessPromotion]),
         (RepairBug::PromoteWithoutReadingCheckpoint, &[LosslessPromotion]),
+        (RepairBug::PromoteWithoutReadingNotice, &[LosslessPromotion]),
+        (RepairBug::MarkBeforeNotice, &[LosslessPromotion]),
     ];
     for (bug, expected) in cases {
         let Err(counterexample) = check_repair_model(Some(bug)) else { panic!("the search misses {bug:?}") };

@@ -1,7 +1,8 @@
 //! The repair of one segment that a mirror's bucket has lost, beside a purge of both buckets and a promotion.
 //!
 //! The log is fixed. Positions 1 and 2 write a row each by reference to that segment, 3 deletes the first row, and 4 is a
-//! purge. A step is one request, and any process may stall forever between two steps. A flush and its checkpoint are one step.
+//! purge. A step is one request, and any process may stall forever between two steps. A flush and its checkpoint are one step,
+//! unless it records a loss.
 
 use crate::model_check::search::{Counterexample, Model, search_states};
 use crate::oracle::{CheckResult, require};
@@ -29,6 +30,9 @@ pub enum RepairBug {
     PromoteWithoutReadingValues,
     /// A promoter reports no loss although a checkpoint has recorded one during its search.
     PromoteWithoutReadingCheckpoint,
+    PromoteWithoutReadingNotice,
+    /// The checkpointer writes the notice after the read that gives a marker.
+    MarkBeforeNotice,
 }
 
 /// What some execution has reached.
@@ -68,8 +72,11 @@ enum Stage {
         replacement: Object,
         version: Object,
     },
-    /// A leader deletes the request, and the promoter reads the checkpoint.
+    /// A leader deletes the request, and the promoter reads the notice.
     Finish,
+    ReadFinalCheckpoint {
+        has_notice: bool,
+    },
     Done,
 }
 
@@ -84,6 +91,9 @@ struct State {
     is_marked: [bool; 2],
     /// The mirror's own checkpointer has written one.
     has_recorded_loss: bool,
+    has_notice: bool,
+    /// A flush has given the next value a marker, and its checkpoint is not published.
+    has_pending_loss: bool,
     has_miss: bool,
     has_request: bool,
     has_requested_repair: bool,
@@ -132,14 +142,22 @@ impl State {
     /// No timeout decides safety, so the first miss that counts records the loss.
     fn flush_entry(&mut self) {
         let index = usize::from(self.checkpoint_position);
-        if index <= CURRENT {
+        if std::mem::take(&mut self.has_pending_loss) {
+            (self.is_marked[index], self.has_recorded_loss, self.has_notice) = (true, true, true);
+        } else if index <= CURRENT {
             let value = self.read_value(index);
             if value.is_none() && self.awaits_primary && !self.has_bug(RepairBug::CountMissBeforeAnswer) {
                 self.has_miss = true;
                 return;
             }
-            self.is_marked[index] = value != Some(true);
-            self.has_recorded_loss |= value.is_none();
+            match value {
+                Some(is_intact) => self.is_marked[index] = !is_intact,
+                None if self.has_notice || self.has_bug(RepairBug::MarkBeforeNotice) => self.has_pending_loss = true,
+                None => self.has_notice = true,
+            }
+            if value.is_none() {
+                return;
+            }
         }
         self.checkpoint_position += 1;
     }
@@ -192,7 +210,13 @@ impl State {
                 self.object = Some(replacement);
                 Stage::Finish
             }
-            Stage::Finish if is_promoter => {
+            Stage::Finish if is_promoter => Stage::ReadFinalCheckpoint {
+                has_notice: self.has_notice && !self.has_bug(RepairBug::PromoteWithoutReadingNotice),
+            },
+            Stage::ReadFinalCheckpoint { has_notice: true } if !self.has_recorded_loss && first_index <= CURRENT => {
+                Stage::Done
+            }
+            Stage::ReadFinalCheckpoint { .. } => {
                 self.is_lossless =
                     Some(!self.has_recorded_loss || self.has_bug(RepairBug::PromoteWithoutReadingCheckpoint));
                 Stage::Done
