@@ -16,6 +16,6 @@ A node that was blocked as the leader leaves a blocked or followerless leader al
 Only reads of tables count, and any read while writes wait for the first search of the inbox.
 
 **Tests.** `only_node_that_can_read_the_tables_leads_without_a_link_to_the_leader`, `only_node_that_can_read_the_tables_commits_the_write_without_any_link`,
-`deposed_leader_leads_again_if_only_it_can_list_while_the_direct_path_is_open` and `table_fault_of_every_node_beside_a_partition_causes_few_takeovers`.
+`deposed_leader_leads_again_if_only_it_can_list_while_the_direct_path_is_open`.
 
-**Cost.** A fault of every node beside a partition can cause a takeover that does not help, and writes then go through the inbox. In the last test, 60 s had at most one.
+It caused [a regression](takeover-without-own-access.md).

@@ -24,12 +24,12 @@ The review had named durations, a decreasing batch time and malformed reserved v
 | A resume slot of 2^64 - 1, a window of over 1,024, an inverted or huge byte range, a table that ends before its index | An assertion, a slice or an allocation | They do not decode |
 | A batch whose time decreases | An assertion in the state, at each start | The slot or archive is damaged, and a stream's batch is not applied |
 | A malformed key or value of a reserved keyspace | Its decoder, wherever it was used | `reserved_records` validates each batch as it is decoded, and each read of a table |
+| Either of those in a batch that a takeover recovers from zonal buckets or a later slot | The same, after its claim had copied the batch | The candidate validates it first, and stops with the name of the object |
 
 Making the twenty decoders of reserved values fallible was rejected: those in the sequencer and in `apply_batch` have no way to report an error.
 
-**Tests.** The module `mutations`, `check_batch` in the decoders' property tests, the module `reserved_records` and `batch_with_a_decreasing_time_is_damaged`.
+**Tests.** The module `mutations`, `check_batch` in the decoders' property tests, the modules `reserved_records` and `recovered_batches`, and `batch_with_a_decreasing_time_is_damaged`.
 
 **Cost.** Each reserved record is decoded once more, and a read of a checkpoint has one more indirect call. Not timed.
 
 **Limits.** A false message that is well formed, such as a wrong cursor, is still believed. The fuzzer does not reach the contents of table blocks or the real proxy of store requests.
-A takeover does not validate the reserved records of the zonal batches that it recovers.

@@ -5,12 +5,13 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{DatabaseId, EpochId, NodeId, SlotNumber};
+use crate::ids::{CheckpointNumber, DatabaseId, EpochId, NodeId, SlotNumber};
 use crate::log::ZonalBucketId;
 use crate::segment::SegmentName;
 use crate::time::Timestamp;
 
 pub const LOG_DIRECTORY: &str = "log";
+pub const TABLE_DIRECTORY: &str = "tables";
 pub const ZONAL_DIRECTORY: &str = "zonal";
 /// In the regional bucket. It has the URL of each zonal bucket that a node was configured with.
 pub const ZONAL_BUCKET_DIRECTORY: &str = "zonal-buckets";
@@ -87,6 +88,11 @@ pub enum ObjectName {
     },
     /// In the prefix of a mirror. See [`crate::stored::witness`].
     Witness,
+    /// A table of the storage engine. The state machines read one only to probe their access.
+    Table {
+        generation: CheckpointNumber,
+        id: u128,
+    },
 }
 
 /// The epoch and the number in the path of a zonal slot.
@@ -107,6 +113,7 @@ impl fmt::Display for ObjectName {
             Self::Zonal { epoch_id: EpochId { claim_slot, node_id }, slot_number, .. } => {
                 write!(formatter, "{ZONAL_DIRECTORY}/{:020}-{node_id}/{:020}", claim_slot.0, slot_number.0)
             }
+            Self::Table { generation, id } => write!(formatter, "{TABLE_DIRECTORY}/{:020}-{id:032x}", generation.0),
             Self::Lease => formatter.write_str("lease"),
             Self::ResumeSlot => formatter.write_str("resume-slot"),
             Self::TimeLags => formatter.write_str(crate::legacy::clock::TIME_LAGS_PATH),

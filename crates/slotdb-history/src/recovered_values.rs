@@ -12,6 +12,7 @@ use slotdb_checkpoint::{CheckpointRecord, ValueLoss};
 use slotdb_format::block::{BlockSlice, Record, RecordRef, RowBlockBuilder};
 use slotdb_format::log::{Batch, CommittedBatch, EntriesBuilder, StateKey, StoredValue};
 use slotdb_format::lost_value::is_lost_value;
+use slotdb_format::store::ObjectName;
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::table::{ReadPriority, TableCache};
 use slotdb_lsm::{BaseReader, LoadError, ScanRequest, SharedBase};
@@ -82,6 +83,10 @@ fn is_marker(record: &Record) -> bool {
 impl BaseReader for RecoveringReader {
     fn get_cached(&self, key: &StateKey) -> Option<Option<Record>> {
         self.inner.get_cached(key).filter(|record| !record.as_ref().is_some_and(is_marker))
+    }
+
+    fn find_table_object(&self) -> Option<ObjectName> {
+        self.inner.find_table_object()
     }
 
     fn has_missing_table(&self) -> bool {

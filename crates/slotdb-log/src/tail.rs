@@ -127,11 +127,7 @@ impl LogTail {
             self.advance_resume_slot(true)?;
             return Ok(None);
         };
-        let result = match encoded.header.is_valid_successor(&self.cursor.head) {
-            true => decode(encoded),
-            false => Err(DecodeError::Malformed("a batch has an earlier log time than its predecessor".to_owned())),
-        };
-        let batch = result.map_err(|source| LogError::Damaged { name: ObjectName::Slot(slot_number), source })?;
+        let batch = decode_successor(ObjectName::Slot(slot_number), encoded, &self.cursor.head, decode)?;
         self.cursor.head = batch.get_head();
         self.advance_resume_slot(false)?;
         Ok(Some(batch))
@@ -374,6 +370,20 @@ pub(super) fn parse_floor(response: &StoreResponse) -> Result<Option<Floor>, Log
         StoreResponse::NotFound => Ok(Some(Floor::default())),
         _ => Ok(None),
     }
+}
+
+/// Decodes `encoded`, a batch of the object `name` that extends `head`.
+pub(crate) fn decode_successor(
+    name: ObjectName,
+    encoded: &EncodedBatch,
+    head: &LogHead,
+    decode: impl FnOnce(&EncodedBatch) -> Result<SealedBatch, DecodeError>,
+) -> Result<SealedBatch, LogError> {
+    let result = match encoded.header.is_valid_successor(head) {
+        true => decode(encoded),
+        false => Err(DecodeError::Malformed("a batch has an earlier log time than its predecessor".to_owned())),
+    };
+    result.map_err(|source| LogError::Damaged { name, source })
 }
 
 #[cfg(test)]

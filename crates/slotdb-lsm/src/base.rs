@@ -9,6 +9,7 @@ use slotdb_format::block::{BlockSlice, Record, RecordHeader};
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::log::StateKey;
 use slotdb_format::model::KeyRange;
+use slotdb_format::store::ObjectName;
 use slotdb_format::wire::{Refusal, RequestError};
 
 pub const DEFAULT_LOAD_PAGE_LIMIT: usize = 4096;
@@ -71,6 +72,11 @@ pub trait BaseReader: Send + Sync {
     fn probe_keys(&self, keys: &[(KeyspaceId, &[u8])]) -> Vec<bool> {
         let to_state_key = |(keyspace, key)| StateKey { keyspace, key: Bytes::copy_from_slice(key) };
         keys.iter().map(|key| self.get_cached(&to_state_key(*key)) != Some(None)).collect()
+    }
+
+    /// Any one table of this checkpoint.
+    fn find_table_object(&self) -> Option<ObjectName> {
+        None
     }
 
     /// Whether a read has found that a table of this checkpoint does not exist, as after its garbage collection.

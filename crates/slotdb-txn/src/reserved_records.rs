@@ -12,6 +12,7 @@ use slotdb_format::log::{
     Batch, BatchHeader, CommittedBatch, Effect, EncodedBatch, SealedBatch, StateKey, StoredValue,
 };
 use slotdb_format::model::KeyRange;
+use slotdb_format::store::ObjectName;
 use slotdb_format::stored::state::StoredConflict;
 use slotdb_lsm::table::ReadPriority;
 use slotdb_lsm::{BaseReader, LoadError, ReadDepth, ScanRequest, SharedBase};
@@ -146,6 +147,10 @@ impl BaseReader for ValidatingReader {
 
     fn probe_keys(&self, keys: &[(KeyspaceId, &[u8])]) -> Vec<bool> {
         self.0.probe_keys(keys)
+    }
+
+    fn find_table_object(&self) -> Option<ObjectName> {
+        self.0.find_table_object()
     }
 
     fn has_missing_table(&self) -> bool {

@@ -11,6 +11,7 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::stored::lease::{Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::Instant;
 
+use super::access_probe::AccessProbe;
 use super::lease_watch::LeaseWatch;
 use crate::election::timeouts::Timeouts;
 
@@ -32,6 +33,7 @@ pub(super) struct LeaderActivity {
     pub blocked_until: Instant,
     /// See [`super::Follower::record_impairment`].
     pub is_impaired: bool,
+    pub probe: AccessProbe,
 }
 
 impl LeaderActivity {
@@ -49,6 +51,27 @@ impl LeaderActivity {
     }
 }
 
+fn get_lease_timeout(watch: &LeaseWatch, timeouts: &Timeouts) -> Duration {
+    watch.get_lease().map_or(RENEWAL_INTERVAL, Lease::get_renewal_interval) + timeouts.get_takeover_timeout()
+}
+
+/// The time from which this node may replace a leader that is blocked or has no followers, once its probe has passed.
+pub(super) fn get_isolation_expiry(
+    activity: &LeaderActivity,
+    watch: &LeaseWatch,
+    timeouts: &Timeouts,
+) -> Option<Instant> {
+    let lease_timeout = get_lease_timeout(watch, timeouts);
+    // Every other node writes through the inbox while a leader has no followers. A node that has led leaves that leader
+    // alone, or the two would replace each other in turn.
+    // A blocked leader has tried every node that it reaches, so this one may be the only node whose reads work.
+    let (may_replace, timeout) = match watch.get_lease().is_some_and(|lease| lease.is_blocked) {
+        true => (!activity.is_impaired, lease_timeout),
+        false => (!activity.was_deposed || is_planted(PlantedBug::DeposedLeaderReplacesSuccessor), lease_timeout * 2),
+    };
+    (watch.followerless_since.filter(|_| may_replace)).map(|since| (since + timeout).max(activity.blocked_until))
+}
+
 /// The earliest start of a round of reading the log after which this node may try, if the round finds no slot.
 ///
 /// `startup_duration` counts towards the log's timeout, except for half a store timeout. Within that, a standby
@@ -60,18 +83,10 @@ pub(super) fn get_acquisition_time(
     timeouts: &Timeouts,
 ) -> Instant {
     let takeover_timeout = timeouts.get_takeover_timeout();
-    let lease_timeout = watch.get_lease().map_or(RENEWAL_INTERVAL, Lease::get_renewal_interval) + takeover_timeout;
+    let lease_timeout = get_lease_timeout(watch, timeouts);
     let has_holder_stopped = activity.has_holder_stopped(watch);
     let lease_expiry = if has_holder_stopped { Instant(0) } else { watch.changed_at + lease_timeout };
-    // Every other node writes through the inbox while a leader has no followers. A node that has led leaves that leader
-    // alone, or the two would replace each other in turn.
-    // A blocked leader has tried every node that it reaches, so this one may be the only node whose reads work.
-    let (may_replace, timeout) = match watch.get_lease().is_some_and(|lease| lease.is_blocked) {
-        true => (!activity.is_impaired, lease_timeout),
-        false => (!activity.was_deposed || is_planted(PlantedBug::DeposedLeaderReplacesSuccessor), lease_timeout * 2),
-    };
-    let isolation_expiry =
-        (watch.followerless_since.filter(|_| may_replace)).map(|since| (since + timeout).max(activity.blocked_until));
+    let isolation_expiry = get_isolation_expiry(activity, watch, timeouts).filter(|_| activity.probe.has_passed(watch));
     let store_timeout = timeouts.get_store_timeout();
     let skipped_duration = if has_holder_stopped && !ends_with_fence { store_timeout * 2 } else { Duration::ZERO };
     let log_timeout = takeover_timeout - (skipped_duration + startup_duration).min(store_timeout * 5 / 2);

@@ -1,6 +1,7 @@
 //! A node that does not lead. It applies a leader's stream while it hears one, and otherwise looks for a leader, reads
 //! the log from the bucket, or takes over.
 
+mod access_probe;
 mod access_reports;
 mod election;
 mod lag;

@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use slotdb_format::ids::SlotNumber;
+use slotdb_format::store::StoreResponse;
 use slotdb_format::time::Instant;
 
 use super::Follower;
 use super::election::{Silence, TakeoverPlan};
+use super::lease_rule::get_isolation_expiry;
 use super::session::LeaderSession;
 use crate::clock::LogClock;
 use crate::election::timeouts::Timeouts;
 use crate::node::effects::Effects;
+use crate::node::operation::{ProbeReason, ProbeStep};
 use crate::replica::Replica;
 
 impl Follower {
@@ -98,6 +101,17 @@ impl Follower {
         self.search.iter_mut().for_each(|search| search.activity.is_impaired = is_impaired);
     }
 
+    pub fn handle_probe_response(
+        &mut self,
+        response: (ProbeReason, ProbeStep, StoreResponse),
+        replica: &Replica,
+        effects: &mut Effects,
+    ) {
+        if let Some(search) = &mut self.search {
+            search.activity.probe.handle_response(response, replica, effects);
+        }
+    }
+
     /// Contacts every address at which a leader or its successor could be, and reads or writes the lease.
     /// Returns the time from which the lease needs a round of reading the log.
     pub(super) fn run_search(
@@ -122,6 +136,9 @@ impl Follower {
             is_absent &= links.is_not_leader(address);
         }
         search.activity.blocked_until = self.blocked_until;
+        if let Some(due_at) = get_isolation_expiry(&search.activity, &search.lease, timeouts) {
+            search.activity.probe.run_due_work(now, due_at, &search.lease, effects);
+        }
         search.activity.set_absent(is_absent, &search.lease);
         search.is_holder_refusing = search.lease.get_lease().is_some_and(|lease| links.is_refused(&lease.address));
         // The lease rule has waited for the detection delay already, and its conditional PUT picks one of two nodes.

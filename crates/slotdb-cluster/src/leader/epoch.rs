@@ -125,7 +125,7 @@ impl LeaderEpoch {
             } else {
                 replica.state.get_catalog().get_cluster_version()
             });
-            self.log.send_claim(now, &mut replica.reader.tail)?;
+            self.log.send_claim_with(now, &mut replica.reader.tail, slotdb_txn::decode_batch)?;
             let batches = self.log.get_writer().into_iter().flat_map(|writer| writer.iter_uncommitted());
             let inherited: Vec<_> = batches.map(|sealed| sealed.batch.clone()).collect();
             (self.steps.claim_sent, self.steps.inherited_batch_count) = (now - self.started_at, inherited.len());

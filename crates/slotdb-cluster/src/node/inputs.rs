@@ -275,6 +275,9 @@ impl Node {
             (Operation::Lease(tag), Role::Follower(follower)) => {
                 follower.handle_lease_response(instant, (tag, response), &self.clock, &self.timeouts, &mut self.replica)
             }
+            (Operation::ProbeAccess(reason, step), Role::Follower(follower)) => {
+                follower.handle_probe_response((reason, step, response), &self.replica, &mut self.effects)
+            }
             (Operation::Lead(tag), Role::Leader(leader)) => {
                 let context = LeaderContext {
                     now,

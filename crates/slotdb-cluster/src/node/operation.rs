@@ -21,6 +21,7 @@ pub(crate) enum Operation {
     TimeLags(TimeLagsTag),
     CheckLease,
     Lease(LeaseTag),
+    ProbeAccess(ProbeReason, ProbeStep),
     Lead(LeaderTag),
     MirrorLease(LeaseTag),
 }
@@ -34,6 +35,20 @@ pub(crate) enum TimeLagsTag {
 pub(crate) enum LeaseTag {
     Read,
     Acquire,
+}
+
+/// The state of the lease for which a follower probes its access to the store.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ProbeReason {
+    pub followerless_since: Instant,
+    pub is_blocked: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ProbeStep {
+    ReadPath,
+    ListInbox,
+    ReadTable,
 }
 
 #[derive(Clone, Copy)]

@@ -8,6 +8,7 @@ mod folds;
 mod late_heartbeats;
 pub(crate) mod purges;
 mod read_rules;
+mod recovered_batches;
 mod resends;
 mod resume_record;
 pub(crate) mod script;

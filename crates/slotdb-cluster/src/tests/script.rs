@@ -12,6 +12,7 @@ use slotdb_format::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest
 use slotdb_format::stored::lease::Lease;
 use slotdb_format::time::{Instant, Now, Timestamp};
 use slotdb_format::wire::{ClientRequest, ClientResponse, NodeRole};
+use slotdb_log::LogError;
 use slotdb_txn::Checkpoint;
 use slotdb_txn::scheduler::Report;
 
@@ -74,6 +75,7 @@ pub struct Script {
     pub responses: Vec<ClientResponse>,
     /// The node's forwards and requests for reservations.
     pub write_messages: Vec<PeerMessage>,
+    pub stop_error: Option<LogError>,
     /// Encodes the lease that `LEADER` writes once a second, if it does.
     pub lease_encoder: Option<fn(Instant) -> Bytes>,
 }
@@ -123,6 +125,7 @@ impl Script {
             put_names: Vec::new(),
             responses: Vec::new(),
             write_messages: Vec::new(),
+            stop_error: None,
             lease_encoder: None,
         }
     }
@@ -286,6 +289,7 @@ impl Script {
                 }
                 self.requests.push((self.time_ms + latency_ms, operation_id, request));
             }
+            Output::Stopped(result) => self.stop_error = result.err(),
             Output::Respond { response, .. } => self.responses.push(response),
             Output::RespondCommitted { run, .. } => self.responses.extend(run.iter_responses()),
             _ => {}

@@ -15,8 +15,9 @@ use std::num::NonZeroU64;
 
 use bytes::Bytes;
 use slotdb_format::cluster_version::ClusterVersion;
+use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::{EpochId, NodeId, SlotNumber};
-use slotdb_format::log::{EpochMode, SealedBatch, Slot};
+use slotdb_format::log::{EncodedBatch, EpochMode, SealedBatch, Slot};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
@@ -27,7 +28,7 @@ use crate::announced::AnnouncedSlots;
 use crate::error::LogError;
 use crate::policy::SlotPolicy;
 use crate::slot_stream::{StreamEvent, StreamTag};
-use crate::tail::LogTail;
+use crate::tail::{LogTail, decode_successor};
 use crate::takeover::{Takeover, TakeoverEvent, TakeoverTag};
 use crate::unknown_slot::HedgeDelays;
 use crate::validity::{SlotClass, get_fence_count};
@@ -36,6 +37,8 @@ use crate::zonal::ZonalPolicy;
 
 /// The second one follows the GETs that showed the first to be void. A later claim waits for its fences.
 const MAX_EARLY_CLAIMS: u32 = 2;
+
+pub(crate) type BatchDecoder = fn(EncodedBatch) -> Result<SealedBatch, DecodeError>;
 
 /// What a candidate starts with. Everything that it knows of the old leader affects only speed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -207,12 +210,17 @@ impl Epoch {
     /// Starts an epoch after the head of `tail` and the batches in flight that extend it. Those are then the
     /// writer's first uncommitted ones.
     pub fn send_claim(&mut self, now: Instant, tail: &mut LogTail) -> Result<(), LogError> {
+        self.send_claim_with(now, tail, EncodedBatch::decode)
+    }
+
+    /// As [`Self::send_claim`]. `decode` decodes and may validate each batch that the claim recovers from a bucket.
+    pub fn send_claim_with(&mut self, now: Instant, tail: &mut LogTail, decode: BatchDecoder) -> Result<(), LogError> {
         assert!(self.is_claim_due(tail), "no claim is due");
         let role = tail.get_cursor().get_role();
         role.get_successor(self.candidacy.mode).ok_or(LogError::WrongMode(role.mode))?;
-        let (batches, zonal_policy) = match self.collect_scanned(tail)? {
+        let (batches, zonal_policy) = match self.collect_scanned(tail, decode)? {
             Some(scanned) => scanned,
-            None => (self.collect_inherited(tail, tail.get_cursor().epoch.map(|epoch| epoch.id))?, None),
+            None => (self.collect_inherited(tail, tail.get_cursor().epoch.map(|epoch| epoch.id), decode)?, None),
         };
         self.start_writer(now, tail, batches, zonal_policy);
         Ok(())
@@ -263,6 +271,7 @@ impl Epoch {
         &self,
         tail: &LogTail,
         predecessor: Option<EpochId>,
+        decode: BatchDecoder,
     ) -> Result<VecDeque<SealedBatch>, LogError> {
         let mut inherited = VecDeque::new();
         loop {
@@ -270,8 +279,9 @@ impl Epoch {
             let announced = self.candidacy.announced.iter().find(|batch| batch.encoded.header.extends(&head));
             let batch = match (announced, tail.find_batch_after(head)) {
                 (Some(batch), _) => batch.clone(),
-                (None, Some((slot_number, encoded))) => (encoded.clone().decode())
-                    .map_err(|source| LogError::Damaged { name: ObjectName::Slot(slot_number), source })?,
+                (None, Some((slot_number, encoded))) => {
+                    decode_successor(ObjectName::Slot(slot_number), encoded, &head, |batch| decode(batch.clone()))?
+                }
                 (None, None) => return Ok(inherited),
             };
             if Some(batch.encoded.header.epoch_id) != predecessor {

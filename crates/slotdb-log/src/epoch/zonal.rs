@@ -13,7 +13,7 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
 
-use super::Epoch;
+use super::{BatchDecoder, Epoch};
 use crate::error::LogError;
 use crate::tail::LogTail;
 use crate::takeover::Takeover;
@@ -61,11 +61,15 @@ impl Epoch {
     }
 
     /// `None` if the predecessor has no zonal buckets.
-    pub(super) fn collect_scanned(&self, tail: &LogTail) -> Result<Option<ScannedClaim>, LogError> {
+    pub(super) fn collect_scanned(
+        &self,
+        tail: &LogTail,
+        decode: BatchDecoder,
+    ) -> Result<Option<ScannedClaim>, LogError> {
         let epoch = get_zonal_epoch(tail.get_cursor().epoch);
         let Some(predecessor) = self.zonal.predecessor.as_ref().filter(|_| epoch.is_some()) else { return Ok(None) };
         let policy = self.candidacy.zonal_policy.filter(|policy| predecessor.scan.has_reached_quorum(&policy.quorum));
-        Ok(Some((predecessor.collect_batches()?.into(), policy)))
+        Ok(Some((predecessor.collect_batches(decode)?.into(), policy)))
     }
 
     /// Whether batches that this node applied are in neither log. Their slots were collected, or the buckets lost them.

@@ -6,7 +6,9 @@
 use slotdb_format::log::{LiveEpoch, LogHead, SealedBatch, ZonalQuorum};
 
 use super::scan::{ScanMode, ZonalScan};
+use crate::epoch::BatchDecoder;
 use crate::error::LogError;
+use crate::tail::decode_successor;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct PredecessorScan {
@@ -39,10 +41,13 @@ impl PredecessorScan {
     }
 
     /// The held batches and the run. A claim carries them all.
-    pub fn collect_batches(&self) -> Result<Vec<SealedBatch>, LogError> {
-        let run = self.scan.iter_run().map(|batch| {
-            batch.clone().decode().map_err(|source| LogError::Damaged { name: self.scan.get_batch_name(batch), source })
-        });
-        self.held.iter().cloned().map(Ok).chain(run).collect()
+    pub fn collect_batches(&self, decode: BatchDecoder) -> Result<Vec<SealedBatch>, LogError> {
+        let mut batches = self.held.clone();
+        for encoded in self.scan.iter_run() {
+            let head = batches.last().map_or(self.base.resume_head, SealedBatch::get_head);
+            let name = self.scan.get_batch_name(encoded);
+            batches.push(decode_successor(name, encoded, &head, |batch| decode(batch.clone()))?);
+        }
+        Ok(batches)
     }
 }

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use slotdb_format::block::Extent;
 use slotdb_format::ids::{CheckpointNumber, Position};
 use slotdb_format::log::StateKey;
+use slotdb_format::store::ObjectName;
+pub use slotdb_format::store::TABLE_DIRECTORY;
 use slotdb_format::time::Timestamp;
-
-pub const TABLE_DIRECTORY: &str = "tables";
 
 /// An immutable object of the engine. `Display` gives its path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -82,6 +82,12 @@ impl TableInfo {
 
 impl fmt::Display for TableName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{TABLE_DIRECTORY}/{:020}-{:032x}", self.generation.0, self.id)
+        self.to_object_name().fmt(formatter)
+    }
+}
+
+impl TableName {
+    pub(super) fn to_object_name(self) -> ObjectName {
+        ObjectName::Table { generation: self.generation, id: self.id }
     }
 }

@@ -12,6 +12,7 @@ use slotdb_format::block::{BlockSlice, Extent, Record, RecordHeader, RowBlock};
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::log::StateKey;
 use slotdb_format::model::KeyRange;
+use slotdb_format::store::ObjectName;
 
 use super::open_table::{OpenTable, PartLocation};
 use super::run::{SearchKey, SortedRun};
@@ -223,6 +224,10 @@ impl BaseReader for TableReader {
 
     fn probe_keys(&self, keys: &[(KeyspaceId, &[u8])]) -> Vec<bool> {
         self.probe_filters(keys, true)
+    }
+
+    fn find_table_object(&self) -> Option<ObjectName> {
+        self.iter_tables().next().map(|table| table.name.to_object_name())
     }
 
     fn has_missing_table(&self) -> bool {

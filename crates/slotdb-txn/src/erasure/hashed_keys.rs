@@ -13,6 +13,7 @@ use slotdb_format::block::{BlockSlice, Record, RecordHeader};
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::{LoggedValue, StateKey};
 use slotdb_format::model::KeyRange;
+use slotdb_format::store::ObjectName;
 use slotdb_lsm::table::ReadPriority;
 use slotdb_lsm::{BaseReader, LoadError, ReadDepth, ScanRequest, SharedBase};
 
@@ -87,6 +88,10 @@ impl BaseReader for HashedKeyReader {
             may_exist[index] = may_hash_exist;
         }
         may_exist
+    }
+
+    fn find_table_object(&self) -> Option<ObjectName> {
+        self.inner.find_table_object()
     }
 
     fn has_missing_table(&self) -> bool {

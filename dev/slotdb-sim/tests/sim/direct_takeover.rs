@@ -6,6 +6,7 @@ use slotdb_client::Request;
 use slotdb_format::ids::IntentId;
 use slotdb_format::model::{MutationKind, Route};
 use slotdb_format::time::Instant;
+use slotdb_format::wire::NodeRole;
 use slotdb_sim::environment::{RequestFailure, RequestFault, get_true_timestamp};
 use slotdb_sim::oracle::CheckResult;
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
@@ -13,6 +14,8 @@ use slotdb_sim::workload::{SEATS, create_mutation, create_order, create_schema, 
 
 use crate::direct_inserts::{kill_node, run_until, start_cluster, start_request};
 use crate::failover::SECOND;
+use crate::progress::list_blocked_paths;
+use crate::seed_runner::check_seeds;
 
 fn create_hold(seat: i64) -> Request {
     let kind = MutationKind::Create { value: create_value([("cart", 1.0)]), ttl_ms: None };
@@ -170,4 +173,30 @@ fn insert_is_acknowledged_only_if_the_slot_interval_lets_others_see_it_within_a_
         }
         assert_eq!(simulation.get_statistics().direct_insert_count > 0, expected, "{slot_interval_ms} ms");
     }
+}
+
+/// The only node that can list has no link, so it leads without followers. Its direct inserts keep `direct-path` open.
+#[test]
+fn nodes_that_cannot_list_do_not_replace_the_only_node_that_can() {
+    const NODE_COUNT: usize = 6;
+    let count_later_epochs = |seed: u64| {
+        let (mut simulation, leader_index) = crate::failover::start_cluster(Scenario::new_healthy(seed, NODE_COUNT));
+        let healthy_index = (leader_index + 1) % NODE_COUNT;
+        list_blocked_paths(healthy_index, 0..NODE_COUNT).into_iter().for_each(|fault| simulation.inject_fault(fault));
+        for index in (0..NODE_COUNT).filter(|index| *index != healthy_index) {
+            simulation.inject_fault(Fault::Node(Target::Node(index), NodeFault::FailRequests("LIST")));
+        }
+        let mut epoch_counts = Vec::new();
+        for step_index in 0..60 {
+            let node_index = if step_index < 2 { leader_index } else { healthy_index };
+            start_request(&mut simulation, node_index, create_order(step_index, 0, Route::Direct));
+            simulation.run_for(SECOND / 2).unwrap();
+            if step_index == 1 {
+                kill_node(&mut simulation, leader_index, SECOND);
+            }
+            epoch_counts.push(simulation.get_statistics().epoch_count);
+        }
+        (simulation.list_nodes(NodeRole::Leader) == [healthy_index], epoch_counts[59] - epoch_counts[20])
+    };
+    check_seeds(0..3, count_later_epochs, |result| *result == (true, 0));
 }

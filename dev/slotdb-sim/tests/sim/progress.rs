@@ -151,7 +151,7 @@ fn follower_that_no_request_reaches_deposes_nobody_while_all_listings_fail() {
 }
 
 /// Blocks both directions between `index` and each of `other_indexes`.
-fn list_blocked_paths(index: usize, other_indexes: impl Iterator<Item = usize>) -> Vec<Fault> {
+pub fn list_blocked_paths(index: usize, other_indexes: impl Iterator<Item = usize>) -> Vec<Fault> {
     let block_path = |source, destination| Fault::Node(Target::Node(source), NodeFault::BlockPathTo(destination));
     let other_indexes = other_indexes.filter(|other_index| *other_index != index);
     other_indexes.flat_map(|other_index| [block_path(index, other_index), block_path(other_index, index)]).collect()
@@ -179,8 +179,9 @@ fn only_node_that_can_read_the_tables_commits_the_write_without_any_link() {
     check_seeds(0..4, run_seed, |is_committed| *is_committed);
 }
 
+/// The node that is cut off has no client, so it has sent no read of a table.
 #[test]
-fn table_fault_of_every_node_beside_a_partition_causes_few_takeovers() {
+fn table_fault_of_every_node_beside_a_partition_causes_no_takeover() {
     let count_epochs = |seed: u64| {
         let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
         simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("GET tables")));
@@ -192,7 +193,7 @@ fn table_fault_of_every_node_beside_a_partition_causes_few_takeovers() {
         }
         simulation.get_statistics().epoch_count
     };
-    check_seeds(0..4, count_epochs, |epoch_count| *epoch_count <= 7);
+    check_seeds(0..4, count_epochs, |epoch_count| *epoch_count == 1);
 }
 
 #[test]
