@@ -43,6 +43,8 @@ pub enum MirrorEnding {
     LivePromotion,
     /// One operator removes the mirror while another promotes it.
     RemovalRace,
+    /// The same, and the promotion starts first, by up to 400 ms. Its decisive write follows several other requests.
+    LateRemovalRace,
     /// The mirror is synchronous, and is promoted beside the faults of a primary that runs on or has stopped.
     LosslessPromotion,
     /// No operator acts. The regions lose each other for a while, and the primary's nodes then stop.
@@ -457,6 +459,11 @@ impl MirrorRun {
             return self.run_for_at_most(3000);
         }
         self.start_command(0, OperatorCommand::Promote);
+        if ending == MirrorEnding::LateRemovalRace {
+            self.run_for_at_most(400)?;
+            self.start_command(1, OperatorCommand::Detach);
+            return self.run_for_at_most(3000);
+        }
         self.interrupt_promotion()
     }
 

@@ -60,7 +60,7 @@ fn promotion_stops_a_running_primary() {
 
 #[test]
 fn removal_and_promotion_exclude_each_other() {
-    let reports = run_seeds(MirrorEnding::RemovalRace);
+    let reports = [MirrorEnding::RemovalRace, MirrorEnding::LateRemovalRace].map(run_seeds).concat();
     assert_reached(&reports, "a promotion", |report| report.is_promoted);
     assert_reached(&reports, "a removal", |report| !report.is_promoted);
 }
