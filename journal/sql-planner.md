@@ -75,6 +75,25 @@ About 194,000 more ran on five earlier builds. They found [one wrong result](bug
 A tester (a model) who read the new code found three more kinds, none of which the generators can produce:
 [the order of a subquery](bugs/sql-subquery-order-lost.md), [unsampled fields](bugs/sql-alias-hides-unsampled-field.md) and [the spelling of keys](bugs/sql-rollup-key-spelling.md). Reading still finds more than drawing does.
 
+## Runs of the three generators
+
+After the fixes of [parameters](bugs/sql-parameter-types.md) and [rare forms](bugs/sql-rare-wrong-values.md), 224,982 statements of new seeds ran on two builds: two fifths from each generator above, and one fifth from that of `test_parameters.py`.
+The second build has the last change of a result. Only an error message and the limits of sort keys and windows changed after it.
+
+| Outcome | Debug build, PostgreSQL 15 | Second build, `opt-level = 1`, PostgreSQL 18.6 |
+|---|---|---|
+| Equal | 28,846 | 167,647 |
+| Refused by name | 2,819 | 16,119 |
+| Both failed | 1,016 | 5,934 |
+| Only PostgreSQL failed, on a value or with a refusal | 222 | 1,080 |
+| Only we failed, on a value or a limit | 145 | 1,144 |
+| Different | 9 | 1 |
+| All | 33,057 | 191,925 |
+
+- The differences of the first run all have `ROLLUP`, and all equal PostgreSQL 18.6.
+- That of the second is PostgreSQL's inconsistency. With `s = (SELECT count(*) FROM a WHERE d.id = NULL)`, `SELECT s, s FROM d GROUP BY ROLLUP (s)` has the total `(NULL, 0)` there, and both are NULL here.
+- Nine of our failures in the first run were read. One is a negative scale of `numeric`, which is not supported. The others evaluate a value that PostgreSQL skips. 189 failures of the second run are the new limit of 32 keys in a window.
+
 ## Cost
 
 The five reports have the same scans, pushed filters, joins, aggregates and partitioning as before. Each scan has a projection that renames, and the last projection is above the sort instead of below it.
