@@ -151,6 +151,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [CPU time at the national on-sale's peak](cpu-at-peak.md)
 - [Connection threads, and scrapers](connection-threads.md)
 - [Rate limits](rate-limits.md)
+- [Random faults at the sustained national load](random-faults-at-size.md)
 - [Read turns](read-turns.md)
 - [The limit on separate machines](network-roofline.md)
 - [The national on-sale on separate machines](national-on-separate-machines.md)

@@ -64,3 +64,26 @@ The scrapers of the large case got 200,000 to 234,000 reads/s, and the `sched_yi
 - **HTTP callers and embedded programs take no turns and get no limit.** The control did limit HTTP callers. Neither they nor scrapers with strong reads or long scans were measured.
 - **The first read of a connection still waits for a proof or a barrier,** 20 to 120 ms. A new connection has no earlier clock report, so only the store can show that no [pause was hidden](bugs/hidden-pause-serves-stale-reads.md).
   The leader's word would do unless both nodes were paused together, and other connections' reports unless their clients were. Each weakens the guarantee, and neither was built.
+
+## Turns on spare cores
+
+At scale 1 the client threads had no time left for turns, and [reads failed](bugs/reads-fail-on-a-full-machine.md). Read threads take the cores of writes only on a node that has no others,
+so a node now gives further turns on as many read threads as it has cores beyond its client threads and two more.
+
+One machine of 32 cores, scale 1, without link-time optimization. Each group of rows had a fresh machine, whose memory had not been touched; its first run is marked \*. No run had a violation.
+
+| Build | Seconds | Writes/s of 95,800 | Refused writes | Failed reads | Seat map p99 | Hold p99 |
+|---|---|---|---|---|---|---|
+| `f3f047cd` | 20 | 76,800\*; 95,600 | 217,223; 0 | 241,865; 0 | 9,975; 117 | 580; 277 |
+| Spare turns that yield with their permit, and a weight of 4 | 20 | 95,300; 95,700; 95,400; 95,300 | 0 | 0; 0; 11; 0 | 161; 144; 2,837; 231 | 381; 324; 477; 482 |
+| **Spare turns**, on a host that withheld up to 0.5 cores | 20 | 60,200\*; 81,200; 90,500 | 518,692; 25,918; 2 | 0 | 796; 400; 323 | 793; 672; 619 |
+| Without them and the [change of the windows](bugs/cold-updates-fill-window.md) | 15 | 59,900\*; 94,400; 96,000 | 347,706; 0; 0 | 53,966; 0; 0 | 9,303; 233; 120 | 1,514; 483; 272 |
+| **With both**, alternated with that | 15 | 90,500; 93,900; 95,000 | 0 | 0 | 226; 192; 153 | 543; 430; 334 |
+
+The first two rows share a machine, as do the last two. Without the fix, reads failed only in first runs here, and the fix had one first run. Every first run refused orders, which was not traced.
+With 2,000 connections, which each read 25 times a second, seat maps had a p99 of 3,918 before, and 58 and 114 in two builds with spare turns.
+
+- **A weight of 4 for a read on a busy thread, with a burst of 12 reads,** kept buyers out of the turns: their seat maps in `scrapers-beyond-cpu` had a p99 of 26 instead of 1,582.
+  But when 10,240 scrapers started on nodes of one core, holds had a p99 of 1,060 instead of 49. It was not kept. A series of weights between the two ran on a host that withheld 3 to 7 cores, and decides nothing.
+- `scrapers-beyond-cpu` has no spare core. One run on the slower host had holds of 31 / 74 and 114 failed reads of buyers; `f3f047cd` had 30 / 61 and none on the first. Scrapers against a node with spare cores were not measured.
+- A lower priority for the read threads was not built, for the reason above.

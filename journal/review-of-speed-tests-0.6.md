@@ -8,14 +8,15 @@ A reader, a model that wrote none of the changes, read every existing test, orac
 | Check | What it lost | Repair |
 |---|---|---|
 | `start_uncached_node` in the node's `reads.rs`, `9b4fd857` | `max_staleness` became `TIMEOUT`, for a busy machine. The existing tests of blocked reads no longer require that the node stays current under them | Done: only `reads/turns.rs` sets it |
-| `follower_forwards_large_and_small_submissions_of_one_connection_whole`, `b0ffb3e2` | It resends refused writes without a bound, where each had to commit at once. Its stated reason, a node's own credit limit, was removed by `be2025d2` | Open. With `b0ffb3e2` reverted, 1 of 12 parallel copies on 2 cores still got `Overloaded`. That refusal was not traced |
+| `follower_forwards_large_and_small_submissions_of_one_connection_whole`, `b0ffb3e2` | It resends refused writes without a bound, where each had to commit at once. Its stated reason, a node's own credit limit, was removed by `be2025d2` | Done: a client that obeys credit sends them, with no retry. By reading, the raw connection was refused when a busy leader lowered its limit |
 | `only_frequent_readers_wait_for_a_turn`, deleted | No test names the classification. `turns.rs` holds the permits, so it does not show that an infrequent reader passes, or that a frequent one ceases to be | In part: `turns.rs` has a connection with one read, which gets no rate limit. Open: a unit test of `ReadTurns::add_read` with 100 and 10 reads, and one more after 2 s |
 | `assert_excess_is_refused`, now `assert_blocked_reads_wait` | Waiting is intended. But this was the only assertion that `refusal_count` counts refused reads | Done: asserted in `reads_beyond_the_capacity_of_one_connection_are_refused...` |
 | `read_response` in the node's `limits.rs` | It skips every `RateLimits`, so no test requires that a light connection gets none | Done: `turns.rs` asserts that for a light connection |
-| `checkpoint_takes_the_values_from_the_memory_of_their_writer`, `e37a2364` | It restarts the second node whenever that leads, which is a retry. The assertions and the timeout are the same | Open: prevent the failover in its settings instead |
+| `checkpoint_takes_the_values_from_the_memory_of_their_writer`, `e37a2364` | It restarts the second node whenever that leads, which is a retry. The assertions and the timeout are the same | Done, otherwise: the layer is due by its size on both nodes, so the test needs no restart. After a failover the writer itself has the duty |
 
 The test in `turns.rs` was flaky before these repairs: the node closed a connection in 18 of 24 runs, as 12 parallel copies on 2 cores. By reading, a node that evicts its clients
-disconnects a writer that has not subscribed. That connection now subscribes as not movable, and 48 of 48 such runs passed. Why the single node evicts was not traced.
+disconnects a writer that has not subscribed. That connection now subscribes as not movable, and 48 of 48 such runs passed. The node evicts because its log has stalled for 2 s, as a trace of such a run showed, and that is intended.
+Answering its GETs of tables changed nothing. Why the PUT waited that long, on a sixth of a core, was not traced.
 
 ## Changed with the behaviour
 
