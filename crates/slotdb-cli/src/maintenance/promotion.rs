@@ -111,8 +111,8 @@ pub async fn run_promote(args: PromoteArgs, source: &Source, printer: &mut Print
     })?;
     if has_lost_values && !args.accept_loss {
         printer.flush()?;
-        let advice = "run the command again within 45 s with --primary and --primary-endpoint of a bucket that answers, or \
-            take those rows from a restore of the old primary";
+        let advice = "take those rows from a restore of the old primary; until the nodes record the loss, 45 s after the \
+            promotion, another run with --primary and --primary-endpoint of a bucket that answers repairs them";
         return Err(Incomplete::new(&anyhow!("the mirror is promoted, but its bucket has lost values"), advice).into());
     }
     Ok(ExitCode::SUCCESS)
