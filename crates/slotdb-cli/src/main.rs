@@ -9,6 +9,7 @@ mod confirmation;
 mod data;
 mod doctor;
 mod environment;
+mod exit;
 mod logging;
 mod maintenance;
 mod mirror;
@@ -74,9 +75,11 @@ fn main() -> ExitCode {
     if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
         mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     }
-    environment::parse_command_line()
+    let exit_code = environment::parse_command_line()
         .and_then(|cli: Cli| run_command(cli.command))
-        .unwrap_or_else(|error| data::report_error(&error))
+        .unwrap_or_else(|error| data::report_error(&error));
+    exit::skip_destructors(exit_code);
+    exit_code
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {

@@ -80,8 +80,8 @@ fn each_token_has_its_permissions_and_no_secret_is_logged() {
     let mut secrets = ["read-only", "read-write", "admin", "peer"].map(|name| read_token(directory, name)).to_vec();
     secrets.extend([SECRET_ACCESS_KEY, private_key.lines().nth(2).unwrap()].map(str::to_owned));
     for node in &mut nodes {
-        assert!(node.stop(Signal::TERM).success());
-        let log = node.read_log();
+        let (exit_status, log) = (node.stop(Signal::TERM), node.read_log());
+        assert!(exit_status.success(), "{exit_status}: {log}");
         assert!(log.contains("DEBUG") && !secrets.iter().any(|secret| log.contains(secret)));
     }
 }

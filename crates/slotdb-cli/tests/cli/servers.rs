@@ -5,6 +5,15 @@ use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind};
 
 use crate::process::{Output, Server, create_command};
 
+/// A destructor can abort the process while its other threads run. The dynamic linker logs each call of one.
+#[test]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn process_ends_without_the_destructors_of_its_libraries() {
+    let output = Output::collect(create_command(&["verify", "--bucket", "memory"]).env("LD_DEBUG", "files"), b"");
+    let stderr = output.expect_exit_code(1).stderr;
+    assert!(stderr.contains("calling init") && !stderr.contains("calling fini"), "{stderr}");
+}
+
 #[test]
 fn dev_keeps_its_data_across_a_graceful_stop_and_a_kill() {
     let directory = tempfile::tempdir().unwrap();
