@@ -97,6 +97,16 @@ fn unanswered_writes_of_one_connection_fill_no_window_when_the_limit_falls() {
     }
 }
 
+/// The node cannot tell that those writes wait for loads, which the other connection's write does not need.
+#[test]
+#[should_panic(expected = "the write waits for those of other connections")]
+fn known_issue_unanswered_writes_of_many_connections_fill_no_window_when_the_limit_falls() {
+    let mut scenario = Scenario::new(MAX_CREDIT_LIMIT);
+    assert!((1000..1300).all(|index| scenario.submit_writes(ConnectionId(index), 4, 3000) == 4));
+    scenario.credits.set_leader_limit(Some(1), 3);
+    assert_eq!(scenario.submit_writes(OTHER, 1, SMALL_BYTES), 1, "the write waits for those of other connections");
+}
+
 #[test]
 fn small_urgent_write_waits_for_no_other_connection() {
     let mut scenario = Scenario { is_urgent: true, ..Scenario::new(1) };
