@@ -166,6 +166,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A second reading of the changed tests after 0.4.0](review-of-test-changes-0.5.md)
 - [A second reading of the changed tests after 0.5.0](review-of-test-changes-0.6.md)
 - [A second reading of the tests that the work on speed changed](review-of-speed-tests-0.6.md)
+- [A second reading of the tests that the bug fixes changed](review-of-bug-fixes-0.6.md)
 - [The promises of 0.5.0, checked on real processes](promise-check-0.5.md)
 - [Simulation and model checking](simulation.md)
 - [An independent check of the clock record](review-of-log-time.md)

@@ -27,6 +27,7 @@ A seed replays only on its own commit. The others that were listed here are fixe
 | Seed, all `Progress` | Commit | What the trace shows |
 |---|---|---|
 | 400051766 | `f3f047cd` | Tables have 400 bytes, the node may run one merge at a time, and a checkpoint waits at the limit of 8 runs. It still advances after 25 s |
+| 400013406, 400087786; 181020026; 180064546 | `f3f047cd`; `d897b3dc`; `68d33188` | Tables have 400 to 6,000 bytes, and the nodes keep merging or writing them. The checkpoint takes 16.5, 16.3, 17.3 and 15.3 s. [A longer limit](checks-of-slow-tables-and-clocks.md) was undone |
 | 300025290 | `0e60345a` | A single node with a cache of 8 kB decides about 15 entries a second, behind GETs of tables, so one client's resolves take over 15 s |
 | 301006111 | `eb902370` | A merge is sent to a node that then loses power and restarts between two checks. An earlier merge took 7.7 s, apparently across the checkpointer's pause, so the repeat is due after 23 s. By reading, a real request connection would close after 2 s, which the simulation does not model for a loss of power |
 | 300025262, 150012733 | `0e60345a`, `8f719b24` | A job, or a read of a table, waits for a peer across a blocked path. By reading, `13380387` ends such a request after 2 s; that was not replayed |

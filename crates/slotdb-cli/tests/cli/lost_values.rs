@@ -261,8 +261,11 @@ fn pause_writer_of_lost_segment(
     }
     let position = write_rows(&writer);
     writer.send_signal(Signal::STOP);
-    store.list_paths("segments").iter().for_each(|path| store.delete_object(path));
+    let paths = store.list_paths("segments");
+    assert!(!paths.is_empty(), "write_rows has stored no segment");
+    paths.iter().for_each(|path| store.delete_object(path));
     let successor = successor.unwrap_or_else(|| start_node("100"));
     std::thread::sleep(slotdb_checkpoint::SEGMENT_LOSS_TIMEOUT * 3 / 2);
+    assert_eq!(store.list_paths("segments"), Vec::<String>::new(), "a segment was stored during the writer's pause");
     (store, [writer, successor], position)
 }

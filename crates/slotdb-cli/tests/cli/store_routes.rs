@@ -8,16 +8,19 @@ use crate::store::*;
 
 #[test]
 fn node_that_cannot_read_the_archive_answers_lookups() {
-    check_lookups_beside_archive_fault(&["--listen", "127.0.0.1:0"]);
+    for faulty_count in [1, 2] {
+        check_lookups_beside_archive_fault(faulty_count, &["--listen", "127.0.0.1:0"]);
+    }
 }
 
 #[test]
 fn lookups_move_to_the_only_node_that_can_read_the_archive_although_it_is_cut_off() {
-    check_lookups_beside_archive_fault(&ISOLATION);
+    // With a follower, the leader is not replaced by a node that is cut off.
+    check_lookups_beside_archive_fault(2, &ISOLATION);
 }
 
 /// The nodes start after the checkpoint, so only the archive has the results of the key.
-fn check_lookups_beside_archive_fault(healthy_flags: &[&str]) {
+fn check_lookups_beside_archive_fault(faulty_count: usize, healthy_flags: &[&str]) {
     let store = Store::start();
     let node = store.start_node(LIVE, "100");
     run_client(&node, &["create-table", "rows"]);
@@ -30,9 +33,11 @@ fn check_lookups_beside_archive_fault(healthy_flags: &[&str]) {
         let mut command = store.create_command(LIVE, &["bench", "node"]);
         Server::start(command.args(flags).env("AWS_ACCESS_KEY_ID", access_key_id))
     };
-    // With a follower, the leader is not replaced by a node that is cut off.
-    let [faulty, _follower] = [(); 2].map(|()| start_node("faulty", &["--listen", "127.0.0.1:0"]));
-    run_client(&faulty, &["scan", "rows"]);
+    let faulty_nodes = Vec::from_iter((0..faulty_count).map(|_| start_node("faulty", &["--listen", "127.0.0.1:0"])));
+    let faulty = &faulty_nodes[0];
+    if faulty_count > 1 {
+        run_client(faulty, &["scan", "rows"]);
+    }
     let healthy = start_node("healthy", healthy_flags);
     let fault = Fault::new(FaultKind::InternalError).with_operation(Operation::Get).with_key_substring("/archive/");
     store.emulator.add_fault(fault.with_client("faulty")).unwrap();

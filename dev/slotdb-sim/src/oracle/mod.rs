@@ -18,7 +18,6 @@ mod schemas;
 mod segments;
 mod selection;
 mod statistics;
-mod table_transfers;
 mod tables;
 mod time;
 mod violation;
@@ -45,7 +44,6 @@ use slotdb_format::writer_day::WriterDay;
 use slotdb_txn::create_hashed_key;
 use slotdb_txn::keyspace::IDEMPOTENCY_KEYS;
 pub use statistics::Statistics;
-use table_transfers::TableTransfers;
 pub use tables::{Document, encode_document, parse_document};
 pub use time::{ClockId, TimeModel};
 pub use violation::{CheckResult, Property, Violation};
@@ -78,8 +76,6 @@ pub struct Oracle {
     pub statistics: Statistics,
     pub time_model: TimeModel,
     pub mirror: MirrorModel,
-    /// `Some` while a check of progress excludes their time.
-    pub table_transfers: Option<TableTransfers>,
     /// What the regional bucket alone has.
     log: CommittedLog,
     full_log: FullLog,
@@ -103,7 +99,7 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    /// A node starts or takes over, and so continues log time from what is stored.
+    /// A node starts, and so continues log time from what is stored.
     pub fn record_clock_resumption(&mut self) {
         if self.evaluator.cluster_version < ClusterVersion::V5 {
             self.time_model.record_resumption_without_clock_log();

@@ -135,9 +135,6 @@ impl Oracle {
                 let batches = self.log.handle_slot_written(slot_number, &bytes)?;
                 self.statistics.inherited_batch_count = self.log.get_inherited_batch_count() as u64;
                 self.statistics.void_claim_count = self.log.get_void_claim_count() as u64;
-                if self.log.get_epoch_count() as u64 > self.statistics.epoch_count {
-                    self.record_clock_resumption();
-                }
                 self.statistics.epoch_count = self.log.get_epoch_count() as u64;
                 let Ok(slot) = Slot::decode(slot_number, &bytes) else { fail!(LogOrder, "{path} is undecodable") };
                 self.full_log.handle_regional_slot(&slot, batches, &self.log, &mut self.statistics)?;

@@ -55,7 +55,7 @@ pub struct TimeModel {
     has_node_started: bool,
     /// The widest sample of the store's clock at any start of a node.
     start_uncertainty_ms: i64,
-    /// A node has started or taken over at cluster version 4 after a clock was wrong.
+    /// A node has started at cluster version 4 after a clock was wrong.
     is_fault_undated: bool,
 }
 
@@ -118,7 +118,7 @@ impl TimeModel {
         }
     }
 
-    /// At cluster version 4 nothing stores when a clock became wrong, so a node that resumes later may refuse every time.
+    /// At cluster version 4 nothing stores when a clock became wrong, so a node that starts later refuses all earlier times.
     pub fn record_resumption_without_clock_log(&mut self) {
         self.is_fault_undated |= self.first_fault_at.is_some();
     }
@@ -165,9 +165,10 @@ impl TimeModel {
     }
 
     /// A read as of `time` was refused for the leader's clocks. One of them must have been wrong by then.
-    pub fn check_refused_time(&self, time: Timestamp) -> CheckResult {
+    /// `is_start_known` is set if the refusal names a period that starts after time 0, which is never an undated one.
+    pub fn check_refused_time(&self, time: Timestamp, is_start_known: bool) -> CheckResult {
         let is_after_fault = |fault_at| self.get_lag_ms(fault_at, time) <= self.get_max_lag_ms(fault_at);
-        let is_allowed = self.is_fault_undated || self.first_fault_at.is_some_and(is_after_fault);
+        let is_allowed = self.is_fault_undated && !is_start_known || self.first_fault_at.is_some_and(is_after_fault);
         require!(is_allowed, Expiry, "no clock was wrong at the refused {time:?}");
         Ok(())
     }
@@ -271,6 +272,17 @@ mod tests {
         assert_max_lag(-19_000, &[0], Some(Instant(40_000_000)), 5000);
         assert_max_lag(-19_000, &[0], Some(Instant(0)), 8600);
         assert_max_lag(-19_000, &[0], Some(Instant(1 << 32)), 20_100);
+    }
+
+    #[test]
+    fn only_a_later_start_excuses_an_earlier_refused_time_and_only_in_an_undated_period() {
+        let (mut model, earlier_time) = (TimeModel::default(), get_true_timestamp(Instant(0)));
+        model.record_resumption_without_clock_log();
+        model.record_store_offset(NOW, 4000);
+        assert!(model.check_refused_time(earlier_time, false).is_err());
+        model.record_resumption_without_clock_log();
+        assert!(model.check_refused_time(earlier_time, false).is_ok());
+        assert!(model.check_refused_time(earlier_time, true).is_err());
     }
 
     #[test]

@@ -21,6 +21,8 @@ use crate::oracle::{CheckResult, Session, StartedRead, fail};
 use crate::workload::{Continuation, Step, Workload};
 
 const REFUSED_TIME_TEXT: &str = "could select a later write";
+/// In such an error, it precedes the start of the invalid period.
+const PERIOD_START_TEXT: &str = "of real time from ";
 /// The delay before a step that must succeed is tried again.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -372,7 +374,11 @@ impl ClientProcess {
             (Expectation::Read(StartedRead { consistency: Consistency::AtTime(time), .. }), Err(error))
                 if error.to_string().contains(REFUSED_TIME_TEXT) =>
             {
-                oracle.time_model.check_refused_time(*time)
+                let is_start_known = error
+                    .to_string()
+                    .split_once(PERIOD_START_TEXT)
+                    .is_some_and(|(_, period)| !period.starts_with("0 "));
+                oracle.time_model.check_refused_time(*time, is_start_known)
             }
             // The time may be too far ahead of a node whose clock is wrong.
             (Expectation::Read(StartedRead { consistency: Consistency::AtTime(_), .. }), Err(_)) => Ok(()),

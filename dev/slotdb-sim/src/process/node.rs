@@ -257,10 +257,6 @@ impl Machine {
     }
 
     pub fn handle_command_result(&mut self, call_number: u64, result: CommandResult, context: &mut Context) {
-        if let Some(transfers) = &mut context.oracle.table_transfers {
-            let call_id = StoreCallId { node_index: self.index, number: call_number };
-            transfers.record_response(context.environment.get_time(), call_id);
-        }
         let Some(process) = &mut self.process else { return };
         if context.environment.get_time() < self.inactive_until {
             return process.unread_results.push((call_number, result));
@@ -531,9 +527,6 @@ impl Machine {
             process.waiters.insert(self.call_count, attempt.sender);
             let call_id = StoreCallId { node_index: self.index, number: self.call_count };
             let command = if process.serves_mirror { attempt.command.redirect_to_mirror() } else { attempt.command };
-            if let Some(transfers) = &mut context.oracle.table_transfers {
-                transfers.record_request(context.environment.get_time(), call_id, &command);
-            }
             context.environment.send_command(call_id, command, attempt.retry_policy);
             match trigger {
                 Some(trigger) if trigger.interruption == Interruption::Kill => {

@@ -19,8 +19,6 @@ use crate::workload::{
 
 /// How long a healthy cluster may take for one phase of the checks.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
-/// The full scans and the last checkpoint get at most this much more, so compactions that never end hide no stall.
-const MAX_TABLE_TRANSFER_DURATION: Duration = PROGRESS_TIMEOUT;
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A resolve takes a PUT of the abort list, a listing and a commit, each of which may wait for the previous one.
 const PUTS_PER_ROUND: u32 = 4;
@@ -172,20 +170,12 @@ impl Simulation {
     fn run_full_scans(&mut self, node_indexes: Range<usize>) -> CheckResult {
         let first_client_index = self.clients.len();
         for node_index in node_indexes {
-            let required_timeout = PROGRESS_TIMEOUT + MAX_TABLE_TRANSFER_DURATION;
-            let settings = ClientSettings { required_timeout, ..ClientSettings::new_pinned(node_index) };
+            let settings =
+                ClientSettings { required_timeout: PROGRESS_TIMEOUT, ..ClientSettings::new_pinned(node_index) };
             self.add_client(settings, Workload::new_scripted(list_full_scans()));
         }
         self.run_for(Duration::from_millis(1))?;
-        self.exclude_table_transfers(|simulation| simulation.wait_for_clients(|index, _| index >= first_client_index))
-    }
-
-    /// The timeout of `wait` does not run while a node transfers a table for the first time.
-    fn exclude_table_transfers(&mut self, wait: impl FnOnce(&mut Self) -> CheckResult) -> CheckResult {
-        self.context.oracle.table_transfers = Some(Default::default());
-        let result = wait(self);
-        self.context.oracle.table_transfers = None;
-        result
+        self.wait_for_clients(|index, _| index >= first_client_index)
     }
 
     /// How long a new client of the node waits for the verdict of a write.
@@ -196,11 +186,9 @@ impl Simulation {
     }
 
     pub(super) fn wait_for_checkpoint(&mut self, expected: Position) -> CheckResult {
-        self.exclude_table_transfers(|simulation| {
-            simulation.wait_until(|simulation| {
-                let position = simulation.context.oracle.get_checkpoint_position();
-                Ok((position < expected).then(|| format!("the checkpoint is at {position}, before {expected}")))
-            })
+        self.wait_until(|simulation| {
+            let position = simulation.context.oracle.get_checkpoint_position();
+            Ok((position < expected).then(|| format!("the checkpoint is at {position}, before {expected}")))
         })
     }
 
@@ -226,12 +214,7 @@ impl Simulation {
         while let Some(wait_reason) = find_wait_reason(self)? {
             let clients = self.clients.iter().zip(&round_counts);
             let finished_counts = clients.map(|(client, count)| count.saturating_sub(client.count_queued_rounds()));
-            let transfers = self.context.oracle.table_transfers.as_ref();
-            let transfer_duration =
-                transfers.map_or(Duration::ZERO, |transfers| transfers.get_duration(self.get_time()));
-            let timeout = PROGRESS_TIMEOUT
-                + round_duration * finished_counts.max().unwrap_or(0) as u32
-                + transfer_duration.min(MAX_TABLE_TRANSFER_DURATION);
+            let timeout = PROGRESS_TIMEOUT + round_duration * finished_counts.max().unwrap_or(0) as u32;
             if self.get_time() - started_at >= timeout {
                 fail!(Progress, "after {timeout:?} without new faults, {wait_reason}");
             }
