@@ -13,6 +13,7 @@
 | Past 700 million keys, 4 GiB do not hold the filters, the rest of 4.7 | The leader probes every run itself | Probes at the owners of the tables. [A larger machine](filters-limited-to-one-gibibyte.md) is used. `known_issue_new_keys_need_reads_once_the_filters_exceed_the_memory` |
 | A failover at peak misses its target (4.8), and so does [a restart of twelve nodes](../slow-leader-on-separate-machines.md#a-restart-of-all-twelve) | The median slowest hold was 343 ms, against 289 with 0.5.0. [A late pre-vote](restarted-follower-votes-late.md) is fixed, but that was not measured again | See [catching up](../catching-up.md) |
 | A failover while `direct-path` is open and no node can list the inbox stalls ordinary writes, the rest of 5.10 | Only a listing shows whether an acknowledged insert is missing from the log | [Each option](failover-without-listings-stops-all-writes.md) is a new safety rule. It has an expected failure |
+| [Many connections whose orders wait for loads](waiting-writes-of-many-connections-fill-window.md) delay the other orders of their node, a regression | They fill the node's window | Tell the node which writes wait for loads. It has an expected failure |
 | SQL: a guard does not protect a subquery | [It runs first, or is a join](sql-guarded-operands.md) | Not attempted. It has an expected failure |
 | Python before 3.13.8 aborts at its exit in a finalizer below the module | [No guard of a call covers it](python-exit-aborts-in-conversion.md) | It has an expected failure |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
