@@ -15,6 +15,7 @@
 | A failover while `direct-path` is open and no node can list the inbox stalls ordinary writes, the rest of 5.10 | Only a listing shows whether an acknowledged insert is missing from the log | [Each option](failover-without-listings-stops-all-writes.md) is a new safety rule. It has an expected failure |
 | [Many connections whose orders wait for loads](waiting-writes-of-many-connections-fill-window.md) delay the other orders of their node, a regression | They fill the node's window | Tell the node which writes wait for loads. It has an expected failure |
 | SQL: a guard does not protect a subquery | [It runs first, or is a join](sql-guarded-operands.md) | Not attempted. It has an expected failure |
+| SQL: `n::int IN ('3000000000', count(*))` overflows | [The aggregate is a column by then](sql-rare-wrong-values.md), so it is not unified with the literals | Not attempted. It has an expected failure |
 | Python before 3.13.8 aborts at its exit in a finalizer below the module | [No guard of a call covers it](python-exit-aborts-in-conversion.md) | It has an expected failure |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
 

@@ -19,3 +19,7 @@ Otherwise the first use in PostgreSQL's order is found in the syntax. Its cast d
 
 **Cost.** One more binding for each parameter whose uses disagree, and one fewer if all are declared. A parameter that is first used as text and then as a date fails, as in PostgreSQL; it used to run.
 Some statements that PostgreSQL rejects for a parameter's type still run, such as `$1 IS NULL OR name = $1`, and a declared text still gets the type of its context.
+
+**Regressions of that fix**, found by a second tester, a model. One conflict made every repeated parameter be bound alone. That refused `date_trunc($1, ts) ... WHERE $2 = 0 OR event = $2 GROUP BY date_trunc($1, ts)`, since the renamed `$1` no longer matched its key, and 1,000 parameters in two lists took over 20 s in a debug build (now 0.2 s).
+Now only a parameter with a conflict is bound alone, or a repeated one after an error. If that gives no type, it is deferred, and its uses must agree once the others have types. The items of one `IN` list share one result.
+Each other parameter with a conflict still costs two bindings. Tests: the cases with `GROUP BY`, and `test_a_statement_is_not_bound_once_for_each_item_of_a_list`.

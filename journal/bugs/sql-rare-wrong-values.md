@@ -13,3 +13,11 @@ Found by a tester, a model.
 
 **Cost.** A comparison of floats has one more kernel for each operand. A float key has one more aggregate. Their time was not measured.
 If a group has both zeros, its key, `min` and `max` can be either; in PostgreSQL they depend on the order of the rows.
+
+**Regressions of these fixes**, found by a second tester, a model. The first two have tests in `test_planner.py`, and the third an expected failure.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A float equality in each branch of `OR` was no join key, and `10 / f > 1 AND f > 0` failed | `normalize_zero` counted as a call that can fail | It does not |
+| Six nested `greatest` or `least` of floats were refused as too large | Each operand was written four times | `FloatExtreme` reads each once |
+| `min(g)::int IN ('3000000000', count(*))` overflows | `count(*)` is a column when the list is bound, but has none in PostgreSQL | None |

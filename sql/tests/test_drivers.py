@@ -104,6 +104,11 @@ def test_jdbc_connects_from_another_time_zone(start_jdbc_client):
     assert run_line(query) == "0"
 
 
+@pytest.mark.parametrize("time_zone", ["UTC", "Asia/Kolkata"])
+def test_jdbc_binds_a_date(start_jdbc_client, time_zone):
+    assert start_jdbc_client(time_zone)("SELECT date '2027-01-07' = ? AS price") == "t"
+
+
 def test_psycopg_keeps_a_snapshot_after_its_own_begin(connection_string, create_table, put_rows):
     table = create_table({1: {"price": 1}})
     with psycopg.connect(connection_string) as connection:

@@ -41,10 +41,28 @@ def load_bookings(cluster, postgres):
         (f"SELECT id FROM bookings WHERE $1::date <= {DATE} AND {DATE} < $1 + 1 ORDER BY id", [NOON]),
         (f"SELECT count(*) OVER (PARTITION BY {DATE} < $1) FROM bookings WHERE {TIME} < $1 ORDER BY id", [NOON]),
         ("SELECT string_agg(created, $1 ORDER BY id), max(created || $1), max(seats / $2) FROM bookings", [",", "2"]),
+        (
+            f"""SELECT date_trunc($1, {TIME}), count(*) FROM bookings WHERE ($2 = 0 OR seats = $2)
+                GROUP BY date_trunc($1, {TIME})""",
+            ["day", "7"],
+        ),
+        (
+            f"""SELECT seats / $1, count(*) FROM bookings WHERE {DATE} > $2 AND {DATE} - ($2 - 1) > 0
+                GROUP BY seats / $1 ORDER BY 1""",
+            ["2", "2027-01-06"],
+        ),
+        (f"SELECT {DATE} IN ($1, $2), {TIME} < $2 FROM bookings WHERE {TIME} > $1 ORDER BY id", ["2027-01-06", NOON]),
     ],
 )
 def test_the_first_use_decides_the_type(connection, postgres, query, parameters):
     assert compare_query(connection, postgres, query, parameters=parameters)
+
+
+def test_a_statement_is_not_bound_once_for_each_item_of_a_list(connection, postgres):
+    items = ", ".join(f"${number}" for number in range(1, 1001))
+    query = f"SELECT id FROM bookings WHERE id IN ({items}) OR price IN ({items}) ORDER BY id"
+    connection.execute("SET statement_timeout = '1min'")
+    assert compare_query(connection, postgres, query, parameters=[str(value) for value in range(2, 1002)])
 
 
 def test_a_description_has_the_type_of_the_first_use(connection, postgres):

@@ -1,5 +1,7 @@
 """Statements whose names, keys, joins and subqueries a planner can confuse give PostgreSQL's result."""
 
+import functools
+
 import psycopg
 import pytest
 from allowlist import load_table
@@ -57,6 +59,8 @@ QUERIES = {
     "guarded quotient in CASE": "SELECT id, CASE WHEN seats <> 0 AND 6 / seats > 2 THEN 1 END FROM purchases",
     "guarded quotient as a value": "SELECT id, seats <> 0 AND 6 / seats > 2, seats = 0 OR 6 / seats > 2 FROM purchases",
     "guarded cast in an aggregate": "SELECT bool_or(coupon ~ '^[0-9]+$' AND coupon::int > 1) FROM purchases",
+    "float guard after a quotient": """SELECT id FROM (SELECT id, seats::float8 AS f FROM purchases
+        ORDER BY id LIMIT 9) p WHERE 6 / f > 2 AND f > 0""",
     "CASE in a list": "SELECT id FROM purchases WHERE event + 1 IN (nullif(seats, 3), 4)",
     "computed column in a list": """SELECT id FROM (SELECT id, event, nullif(seats, 3) AS k FROM purchases) p
         WHERE event + 1 IN (k, 4)""",
@@ -200,6 +204,45 @@ def test_a_filter_on_a_join_key_limits_both_scans(fetch_rows, clauses):
     scans = [line for line in plans["logical_plan"].splitlines() if "TableScan" in line]
     assert len(scans) == 2 and all("= Int64(2)" in scan for scan in scans)
     assert "HashJoinExec" in plans["physical_plan"]
+
+
+def test_a_float_equality_in_each_branch_of_or_is_a_join_key(fetch_rows):
+    query = """EXPLAIN WITH t AS (SELECT id::float8 AS f, seats FROM purchases)
+               SELECT count(*) FROM t a JOIN t b ON a.f = b.f AND a.seats = 1 OR a.f = b.f AND b.seats = 2"""
+    assert "HashJoinExec" in dict(fetch_rows(query))["physical_plan"]
+
+
+@pytest.mark.parametrize(
+    ("template", "operand"),
+    [
+        ("({} IS NOT FALSE AND seats + {} > 2)", "(seats + 1 > 0)"),
+        ("({} = (id > 1) OR seats + {} > 9)", "(seats + 1 > 0)"),
+        ("least(greatest({0}, seats - {1}), seats + {1})", "event::float8"),
+    ],
+)
+def test_a_plan_grows_linearly_with_the_depth_of_an_expression(fetch_rows, postgres, template, operand):
+    plan_sizes = []
+    for depth in (3, 6):
+        query = f"SELECT {functools.reduce(template.format, range(depth), operand)} FROM purchases ORDER BY id"
+        plan_sizes.append(len(dict(fetch_rows(f"EXPLAIN {query}"))["logical_plan"]))
+        assert fetch_rows(query) == postgres.execute(query).fetchall()
+    assert plan_sizes[1] < 3 * plan_sizes[0]
+
+
+@pytest.mark.parametrize(("operator", "guard"), [("AND", "<>"), ("OR", "=")])
+@pytest.mark.parametrize("prefix", ["", "c > 0 {} "])
+def test_a_large_guard_keeps_three_valued_logic(fetch_rows, postgres, operator, guard, prefix):
+    values = "(VALUES (0), (1), (6), (NULL))"
+    query = f"""SELECT {prefix.format(operator)} a + a + a + a + a + a + a + a + a + a {guard} 0
+                {operator} 6 / coalesce(a, 1) > b FROM {values} x (a), {values} y (b), {values} z (c)
+                ORDER BY a, b, c"""
+    assert fetch_rows(query) == postgres.execute(query).fetchall()
+
+
+@pytest.mark.xfail(raises=psycopg.DataError, strict=True)
+def test_known_issue_a_count_in_a_list_shares_the_type_of_its_literals(fetch_rows, postgres):
+    query = "SELECT min(seats)::int IN ('3000000000', count(*)) FROM purchases"
+    assert postgres.execute(query).fetchall() == fetch_rows(query)
 
 
 def test_the_uses_of_with_queries_are_limited(fetch_rows):

@@ -3,8 +3,9 @@
 //! In PostgreSQL the first use of a parameter decides its type. The binder reads a query in another order, so it reports
 //! the type that each use implies. Only if those differ is the first use bound as a parameter of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::ControlFlow;
+use std::ptr::from_ref;
 
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast::{
@@ -43,6 +44,8 @@ impl QueryPlan {
         if first_uses.is_empty() {
             return Ok(types);
         }
+        // Those whose first use cannot be bound alone, as in a copy of a group key. Their uses may still agree.
+        let mut deferred_indexes = BTreeSet::new();
         loop {
             for (index, _) in &first_uses {
                 values[*index] = types[*index].map(|sql_type| sql_type.to_arrow().try_into()).transpose()?;
@@ -50,19 +53,34 @@ impl QueryPlan {
             let (implied_types, error) = self.list_implied_types(query, &values)?;
             let has_conflict = |index| implied_types.get(&index).is_some_and(|types| types.len() > 1);
             let is_repeated = |index: usize| use_counts[index] > 1 || has_conflict(index);
-            let is_ambiguous = error.is_some() || implied_types.keys().copied().any(has_conflict);
-            let next_use = first_uses.iter().find(|(index, _)| types[*index].is_none() && is_repeated(*index));
-            if let Some(&(index, position)) = next_use.filter(|_| is_ambiguous) {
-                types[index] = self.infer_use_type(query, position, &values)?;
+            // After an error, some uses have not been bound.
+            let is_ambiguous = |index| {
+                has_conflict(index) || error.is_some() && is_repeated(index) && !deferred_indexes.contains(&index)
+            };
+            let next_use = first_uses.iter().find(|(index, _)| types[*index].is_none() && is_ambiguous(*index));
+            if let Some(&(index, position)) = next_use {
+                // Later parameters may have got their types from a deferred one, so its uses must agree.
+                if !deferred_indexes.contains(&index) {
+                    types[index] = self.infer_use_type(query, position, &values)?;
+                }
                 if types[index].is_none() {
-                    let message = format!("the uses of ${} imply different types; cast its first use", index + 1);
-                    return error.map_or_else(|| refuse(message), Err);
+                    if has_conflict(index) {
+                        let message = format!("the uses of ${} imply different types; cast its first use", index + 1);
+                        return error.map_or_else(|| refuse(message), Err);
+                    }
+                    deferred_indexes.insert(index);
+                } else if let list_address @ Some(_) = uses[position].list_address {
+                    for (item_index, _) in first_uses.iter().filter(|item| uses[item.1].list_address == list_address) {
+                        types[*item_index] = types[*item_index].or(types[index]);
+                    }
                 }
                 continue;
             }
             // Binding the values reports other errors, but it gives each use of a text the type of its context.
             let is_repeated_text = |index| types[index] == Some(SqlType::Text) && is_repeated(index);
-            if let Some(error) = error.filter(|_| (0..types.len()).any(is_repeated_text)) {
+            if let Some(error) =
+                error.filter(|_| !deferred_indexes.is_empty() || (0..types.len()).any(is_repeated_text))
+            {
                 return Err(error);
             }
             implied_types.into_iter().for_each(|(index, implied_types)| types[index] = Some(implied_types[0]));
@@ -110,6 +128,8 @@ struct ParameterUse {
     address: *const Expr,
     /// Set if the parameter is the operand of a cast.
     cast_type: Option<SqlType>,
+    /// Set if the parameter is an item of an IN list. All such items of one list get the same type.
+    list_address: Option<*const Expr>,
 }
 
 /// In the order in which PostgreSQL analyzes them.
@@ -126,6 +146,8 @@ struct UseCollector {
     window_uses: Vec<ParameterUse>,
     /// The number of enclosing nodes whose uses are collected already, so that the default traversal must skip them.
     skipped_depth: usize,
+    /// By the address of an item, that of its IN list.
+    list_addresses: HashMap<*const Expr, *const Expr>,
 }
 
 impl UseCollector {
@@ -168,6 +190,9 @@ impl UseCollector {
     fn collect_from_expression(&mut self, expression: &Expr) {
         match expression {
             Expr::Value(_) => self.add_use(expression, None),
+            Expr::InList { list, .. } => {
+                self.list_addresses.extend(list.iter().map(|item| (from_ref(item), from_ref(expression))));
+            }
             Expr::InSubquery { subquery, expr, .. } => {
                 self.collect_uses(subquery);
                 self.collect_uses(expr);
@@ -202,7 +227,13 @@ impl UseCollector {
         if let Expr::Value(value) = operand
             && let Value::Placeholder(name) = &value.value
         {
-            self.uses.push(ParameterUse { index: get_parameter_index(name), address: operand, cast_type });
+            let list_address = self.list_addresses.get(&from_ref(operand)).copied();
+            self.uses.push(ParameterUse {
+                index: get_parameter_index(name),
+                address: operand,
+                cast_type,
+                list_address,
+            });
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The only functions, operators and casts that a statement can use. Each gives PostgreSQL's result or an error.
 
 mod catalog;
+mod float_extreme;
 mod json;
 mod kernel;
 mod matcher;
@@ -12,6 +13,7 @@ mod time;
 mod value;
 
 pub use catalog::{FIRST_USER_OID, get_type_oid};
+pub use float_extreme::FloatExtreme;
 pub use kernel::{Kernel, Operation, build_array, create_scalar};
 pub use numeric::{MAX_SCALE, Numeric, NumericType, PARSED_TEXT_SCALE, check_float, format_float};
 pub use signatures::{

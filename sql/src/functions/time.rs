@@ -34,13 +34,8 @@ fn take_number(text: &mut &str, prefix: &str, digit_count: usize) -> Option<u32>
     Some(number)
 }
 
-fn scan_time(mut text: &str) -> Option<(NaiveDate, NaiveDateTime, TimeDelta)> {
-    let text = &mut text;
-    let year = take_number(text, "", 4).filter(|year| *year > 0)?;
-    let date = NaiveDate::from_ymd_opt(year as i32, take_number(text, "-", 2)?, take_number(text, "-", 2)?)?;
-    if text.is_empty() {
-        return Some((date, date.into(), TimeDelta::zero()));
-    }
+/// Removes a time of day and its separator from the start of `text`.
+fn take_time(text: &mut &str, date: NaiveDate) -> Option<NaiveDateTime> {
     let (hour, minute) = (take_number(text, "T", 2).or_else(|| take_number(text, " ", 2))?, take_number(text, ":", 2)?);
     let second = take_number(text, ":", 2);
     let mut time = date.and_hms_opt(hour, minute, second.unwrap_or(0))?;
@@ -49,6 +44,16 @@ fn scan_time(mut text: &str) -> Option<(NaiveDate, NaiveDateTime, TimeDelta)> {
         time += TimeDelta::microseconds((fraction.parse::<f64>().ok()? * 1e6).round_ties_even() as i64);
         *text = rest;
     }
+    Some(time)
+}
+
+fn scan_time(mut text: &str) -> Option<(NaiveDate, NaiveDateTime, TimeDelta)> {
+    let text = &mut text;
+    let year = take_number(text, "", 4).filter(|year| *year > 0)?;
+    let date = NaiveDate::from_ymd_opt(year as i32, take_number(text, "-", 2)?, take_number(text, "-", 2)?)?;
+    // JDBC's setDate sends a date with an offset.
+    let has_time = !(text.is_empty() || text.starts_with(" +") || text.starts_with(" -"));
+    let time = if has_time { take_time(text, date)? } else { date.into() };
     *text = text.strip_prefix(' ').unwrap_or(text);
     if matches!(*text, "" | "Z" | "UTC") {
         return Some((date, time, TimeDelta::zero()));

@@ -1,5 +1,7 @@
 //! Chooses the function of a call as PostgreSQL does, and evaluates the calls of constants.
 
+use std::cmp::Ordering;
+
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{ScalarValue, internal_err};
 use datafusion::error::DataFusionError;
@@ -15,8 +17,8 @@ use crate::engine::syntax::CALL_FUNCTION;
 use crate::engine::{CATALOG_NAME, SCHEMA_NAME};
 use crate::error::Result;
 use crate::functions::{
-    CATALOG_FUNCTIONS, FUNCTIONS, Function, Kernel, MAX_SCALE, NumericType, Operation, PARSED_TEXT_SCALE, SqlType,
-    Value, format_signature, refuse,
+    CATALOG_FUNCTIONS, FUNCTIONS, FloatExtreme, Function, Kernel, MAX_SCALE, NumericType, Operation, PARSED_TEXT_SCALE,
+    SqlType, Value, format_signature, refuse,
 };
 
 /// A larger constant is computed when the statement runs, where it counts against the memory limit.
@@ -87,21 +89,12 @@ impl Binder<'_> {
     fn bind_extreme(&self, name: &str, arguments: Vec<Expr>, scope: &Scope<'_>) -> Result<Expr> {
         let arguments = self.unify(arguments, name, scope)?;
         self.check_key(arguments[0].clone(), scope)?;
-        let operands =
-            arguments.iter().map(|operand| self.count_text(operand.clone(), scope)).collect::<Result<_>>()?;
-        let extreme = if name == "least" { least(operands) } else { greatest(operands) };
-        if scope.get_type(&arguments[0])? != Some(SqlType::Float) {
-            return Ok(extreme);
+        if scope.get_type(&arguments[0])? == Some(SqlType::Float) {
+            let ordering = if name == "least" { Ordering::Less } else { Ordering::Greater };
+            return Ok(ScalarUDF::from(FloatExtreme::new(ordering)).call(arguments));
         }
-        // Of the equal floats -0 and 0, PostgreSQL returns the first.
-        let compare_zero = |operand, operator| self.compare(self.copy_operand(operand)?, operator, lit(0.0), scope);
-        let (mut conditions, mut results) = (vec![compare_zero(&extreme, Operator::NotEq)?], vec![extreme.clone()]);
-        for operand in &arguments {
-            conditions.push(compare_zero(operand, Operator::Eq)?);
-            results.push(self.copy_operand(operand)?);
-        }
-        results.push(lit(ScalarValue::Float64(None)));
-        Ok(create_case(conditions, results))
+        let operands = arguments.into_iter().map(|operand| self.count_text(operand, scope)).collect::<Result<_>>()?;
+        Ok(if name == "least" { least(operands) } else { greatest(operands) })
     }
 
     fn bind_coalesce(&self, arguments: Vec<Expr>, scope: &Scope<'_>) -> Result<Expr> {

@@ -1,12 +1,13 @@
 //! The terms of a conjunction. A row passes only if each term is true, so false and NULL are the same.
 
-use datafusion::common::Column;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::utils::{conjunction, split_binary, split_binary_owned, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, binary_expr, lit};
 
 use crate::engine::operators::{remove_duplicates, replace_columns};
 use crate::error::Result;
+use crate::functions::{Function, Kernel, Operation};
 use crate::limits::check_limits;
 
 /// Includes each term that every branch of an OR has, which can be the key of a join.
@@ -26,7 +27,22 @@ pub fn split_terms(condition: Option<&Expr>) -> Vec<Expr> {
 }
 
 fn may_fail(term: &Expr) -> bool {
-    term.exists(|part| Ok(matches!(part, Expr::ScalarFunction(_)))).expect("the closure returns no error")
+    let is_fallible_call = |part: &Expr| {
+        let Expr::ScalarFunction(call) = part else { return false };
+        let operation = call.func.inner().downcast_ref::<Kernel>().map(|kernel| &kernel.operation);
+        !matches!(operation, Some(Operation::Call(Function { name: "normalize_zero", .. }, _)))
+    };
+    term.exists(|part| Ok(is_fallible_call(part))).expect("the closure returns no error")
+}
+
+fn count_nodes(value: &Expr) -> usize {
+    let mut node_count = 0;
+    let result = value.apply(|_| {
+        node_count += 1;
+        Ok(TreeNodeRecursion::Continue)
+    });
+    result.expect("the closure returns no error");
+    node_count
 }
 
 /// Evaluates the terms that cannot fail first.
@@ -73,14 +89,32 @@ fn guard_value(value: Expr) -> Result<Expr> {
     let combine = |operands: Vec<Expr>| {
         operands.into_iter().reduce(|left, right| binary_expr(left, operator, right)).expect("there is an operand")
     };
-    let operands = split_binary_owned(value, operator);
-    let guards = operands[..operands.iter().rposition(may_fail).unwrap_or(0)].to_vec();
+    let negate_for_and = |operand| if operator == Operator::Or { operand } else { Expr::Not(Box::new(operand)) };
+    let create_boolean = |value: bool| Box::new(lit(value));
+    let deciding_value = operator == Operator::Or;
+    let mut operands = split_binary_owned(value, operator);
+    let guard_count = operands.iter().rposition(may_fail).unwrap_or(0);
+    let sizes = Vec::from_iter(operands.iter().map(count_nodes));
+    let total_size: usize = sizes.iter().sum();
+    // Only an operand of at most half of `total_size` is written twice, or nesting would grow the plan exponentially.
+    if let Some(index) = sizes[..guard_count].iter().position(|size| 2 * size > total_size) {
+        let right = guard_value(combine(operands.split_off(index + 1)))?;
+        let left = guard_value(combine(operands))?;
+        let branch = (Box::new(negate_for_and(right.clone())), create_boolean(deciding_value));
+        let result_for_null = Case::new(None, vec![branch], Some(Box::new(lit(ScalarValue::Boolean(None)))));
+        let branches = vec![
+            (create_boolean(deciding_value), create_boolean(deciding_value)),
+            (create_boolean(!deciding_value), Box::new(right)),
+        ];
+        return Ok(Expr::Case(Case::new(Some(Box::new(left)), branches, Some(Box::new(Expr::Case(result_for_null))))));
+    }
+    let guards = operands[..guard_count].to_vec();
     let value = combine(operands.into_iter().map(guard_value).collect::<Result<_>>()?);
     if guards.is_empty() {
         return Ok(value);
     }
-    let is_decided = if operator == Operator::Or { combine(guards) } else { Expr::Not(Box::new(combine(guards))) };
-    let branch = (Box::new(guard_value(short_circuit(is_decided))?), Box::new(lit(operator == Operator::Or)));
+    let is_decided = guard_value(short_circuit(negate_for_and(combine(guards))))?;
+    let branch = (Box::new(is_decided), create_boolean(deciding_value));
     Ok(Expr::Case(Case::new(None, vec![branch], Some(Box::new(value)))))
 }
 
