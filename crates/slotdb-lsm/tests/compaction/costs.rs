@@ -156,3 +156,28 @@ fn a_single_deleted_or_overwritten_row_is_gone_at_the_age_limit() {
     assert_eq!((tree.count_entries(), tree.published.compaction_due_at), (9998, None));
     assert!(get_write_amplification(&tree) < 1.1, "only the tables with those rows are rewritten");
 }
+
+/// The highest run count in 100 checkpoints, if a compaction takes two of them and each writer publishes `checkpoint_count`.
+fn measure_max_run_count(checkpoint_count: u32) -> usize {
+    let (mut tree, mut random) = create_tree();
+    tree.compaction_round_count = 1;
+    let run_counts = (0..100).map(|index| {
+        if index % checkpoint_count == 0 {
+            tree.replace_writer();
+        }
+        tree.publish_writes((0..100).map(|_| (create_key(1, random.random()), draw_value(&mut random, 200))));
+        tree.get_run_count()
+    });
+    run_counts.max().unwrap()
+}
+
+/// A new writer starts each step again, so none is published until a checkpoint waits for it at `max_run_count`.
+#[test]
+#[should_panic(expected = "runs with a new writer for every second checkpoint")]
+fn known_issue_runs_stay_below_the_limit_if_the_writer_changes_during_each_step() {
+    let max_run_count = create_config().max_run_count;
+    let run_count = measure_max_run_count(u32::MAX);
+    assert!(run_count < max_run_count / 2, "{run_count} runs with one writer");
+    let run_count = measure_max_run_count(2);
+    assert!(run_count < max_run_count, "{run_count} runs with a new writer for every second checkpoint");
+}
