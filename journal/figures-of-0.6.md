@@ -37,6 +37,18 @@ The nodes of `cpu` answered about twice the estimated capacity, so that case off
 
 **Not measured:** runs of 60 s for R1 and R2; for R2 the store as the limit, the other factor of each case, and the capacities on this machine; for R3 a host that withholds CPU time; for R4 followers and pauses at scale 0.4; R5 to R7; scale 0.55; Python and Node.js.
 
+## After the later fixes
+
+`a85dfd4a` and `307ccfeb` ran alternately, three times each, by the method below, on another such machine and without a discarded load. No run had a violation or a failed write.
+
+| Case | `a85dfd4a` | `307ccfeb` |
+|---|---|---|
+| `brief`: holds | 41 / 54-55 | 41 / 53-54 |
+| `zonal`: holds | 10.9-11.0 / 12.9-13.2 | 10.8-11.0 / 12.9-13.1 |
+| `s.4`: holds | 32-34 / 43-46 | 32-33 / 41-43 |
+| `kl.4`: slowest hold, median / worst of 21 | 378 / 1,216 | 439 / 649 |
+| `kl.4`: hold p99; failed reads | 188-319; 0-5,486 | 294-351; 0 |
+
 ## Method
 
 - One virtual machine with 32 AMD EPYC cores and 128 GiB, which ran nothing else. Its memory was touched first, and one short load was discarded.

@@ -45,3 +45,5 @@ These take over 30 s, because they wait for `SEGMENT_LOSS_TIMEOUT` or its rounds
 | `late_copy_of_a_lost_segment_repairs_the_history`, `known_issue_late_copy_..._of_a_sealed_database` | 70, 73 |
 | `writer_drops_its_copies_of_a_mirrors_segments_at_a_purge` | 49 |
 | `sealed_node_stores_no_segment_in_its_deleted_prefix` | 33 |
+
+Four tests of lost values once failed together because the value survived. The shell that had started that run exited while their writers were stopped, and the kernel sends SIGCONT to such a process group. The times fit, but no signal was logged.

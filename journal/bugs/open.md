@@ -11,7 +11,7 @@
 | The rest of overload, known bugs 4.1 to 4.9 | See the section Load of the known issues | See [admission](../admission.md), [read turns](../read-turns.md) and [catching up](../catching-up.md) |
 | At scale 0.55 with a fault every 30 s, most writes are refused from 424 s on, in one of two runs | [Not traced](../random-faults-at-size.md); checkpoints may wait for a merge | Repeat it, and log the number of runs. An expected failure shows only the suspected mechanism |
 | Past 700 million keys, 4 GiB do not hold the filters, the rest of 4.7 | The leader probes every run itself | Probes at the owners of the tables. [A larger machine](filters-limited-to-one-gibibyte.md) is used. `known_issue_new_keys_need_reads_once_the_filters_exceed_the_memory` |
-| A failover at peak misses its target (4.8), and so does [a restart of twelve nodes](../slow-leader-on-separate-machines.md#a-restart-of-all-twelve) | The median slowest hold was 343 ms, against 289 with 0.5.0. [A late pre-vote](restarted-follower-votes-late.md) is fixed, but that was not measured again | See [catching up](../catching-up.md) |
+| A failover at peak misses its target (4.8), and so does [a restart of twelve nodes](../slow-leader-on-separate-machines.md#a-restart-of-all-twelve) | The median slowest hold is 439 ms, against 378 with 0.5.0 on that machine. Fixing [a late pre-vote](restarted-follower-votes-late.md) did not close that gap | See [catching up](../catching-up.md) |
 | A failover while `direct-path` is open and no node can list the inbox stalls ordinary writes, the rest of 5.10 | Only a listing shows whether an acknowledged insert is missing from the log | [Each option](failover-without-listings-stops-all-writes.md) is a new safety rule. It has an expected failure |
 | [Many connections whose orders wait for loads](waiting-writes-of-many-connections-fill-window.md) delay the other orders of their node, a regression | They fill the node's window | Tell the node which writes wait for loads. It has an expected failure |
 | SQL: a guard does not protect a subquery | [It runs first, or is a join](sql-guarded-operands.md) | Not attempted. It has an expected failure |

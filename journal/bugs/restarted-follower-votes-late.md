@@ -10,5 +10,5 @@ Found by a developer, a model, in the [failovers at peak](../catching-up.md#faul
 
 **Tests.** `own_stalls_delay_only_the_pre_vote_of_rank_0`: after stalls of 100 ms, rank 1 votes after 42 ms, and rank 0, which has the old rule, after 142. `late_messages_of_the_leader_delay_a_pre_vote` keeps the rest.
 
-**Not shown.** That this causes the median of 343 ms against 289 with 0.5.0, or removes it. No idle machine was free. On 9 busy cores at scale 0.12, before the fix, both followers' timeouts were 57 to 70 ms, and seven faults had a median slowest hold of 308 ms, against 390 with 0.5.0.
+**It was not the cause** of the slower failover at peak: [with the fix](../figures-of-0.6.md#after-the-later-fixes), the median is still 61 ms above that of 0.5.0. On 9 busy cores at scale 0.12, before the fix, both followers' timeouts were 57 to 70 ms, and seven faults had a median slowest hold of 308 ms, against 390 with 0.5.0.
 Half of the holds of each fault's first 50 ms were answered 160 to 190 ms after it. The slowest came while the generator itself lagged by up to 150 ms.

@@ -1,4 +1,4 @@
-# Nested calls took exponential time to parse
+# Nested calls take exponential time to parse (open)
 
 Found by the maintainers while measuring nested `greatest` and `least`.
 
@@ -6,6 +6,6 @@ Found by the maintainers while measuring nested `greatest` and `least`.
 
 **Cause.** For PostgreSQL, sqlparser first parses each argument as the name of a named argument, and then again as a value.
 
-**Fix.** The dialect takes only an identifier for such a name. Named arguments are refused either way.
+**Attempt, undone.** The dialect took only an identifier for such a name. A tester, a model, found that `sum(CASE value WHEN ...)` and `bool_or(NOT value ...)` then failed, since `VALUE` is also the operator of a named argument. That was the worse bug.
 
-**Test.** `test_the_arguments_of_nested_calls_are_parsed_once`.
+**Test.** None.

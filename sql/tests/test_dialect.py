@@ -99,11 +99,6 @@ def test_an_expression_has_the_same_value(fetch_rows, postgres, expression):
     assert fetch_rows(query, binary=True) == expected
 
 
-def test_the_arguments_of_nested_calls_are_parsed_once(fetch_rows, connection):
-    connection.execute("SET statement_timeout = '1min'")
-    assert fetch_rows(f"SELECT {'abs(' * 30}-1{')' * 30}") == [(1,)]
-
-
 ZEROS = "(SELECT id, round(price::float8) AS x FROM sales WHERE abs(price) < 1) t"
 
 
@@ -245,9 +240,6 @@ def test_a_query_has_the_same_rows(fetch_rows, postgres, query):
         "SELECT to_char(now(), '%Y')",
         "SELECT now() AT TIME ZONE '+05'",
         "SELECT greatest(interval '1 month', interval '40 days')",
-        "SELECT abs(n => 1) FROM sales",
-        "SELECT sum(n => 1) FROM sales",
-        "SELECT * FROM generate_series(start => 1, stop => 2)",
     ],
 )
 def test_a_form_that_would_be_evaluated_wrongly_is_refused(fetch_rows, query):

@@ -43,12 +43,7 @@ impl Dialect for CheckedDialect {
         parser.parse_keyword(Keyword::ABORT).then(|| parser.parse_rollback())
     }
 
-    /// Otherwise each argument is parsed twice, which is exponential in the depth of calls. Named arguments are refused.
-    fn supports_named_fn_args_with_expr_name(&self) -> bool {
-        false
-    }
-
-    // `dialect`, and every other method that `PostgreSqlDialect` implements. Compare them when sqlparser is upgraded.
+    // `dialect`, and every method that `PostgreSqlDialect` implements. Compare them when sqlparser is upgraded.
     delegate_methods! {
         dialect() -> TypeId;
         identifier_quote_style(identifier: &str) -> Option<char>;
@@ -72,6 +67,7 @@ impl Dialect for CheckedDialect {
         supports_comment_on() -> bool;
         supports_load_extension() -> bool;
         supports_named_fn_args_with_colon_operator() -> bool;
+        supports_named_fn_args_with_expr_name() -> bool;
         supports_empty_projections() -> bool;
         supports_nested_comments() -> bool;
         supports_string_escape_constant() -> bool;
